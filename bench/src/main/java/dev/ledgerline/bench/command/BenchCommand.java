@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
             PartCommands.Checkpoint.class,
             RemovalsCommand.class,
             RowsCommand.class,
+            GrowCommand.class,
             FleetCommands.Reset.class,
             FleetCommands.Drive.class,
             FleetCommands.Summarize.class

@@ -1,6 +1,7 @@
 package dev.ledgerline.bench.command;
 
 import dev.ledgerline.bench.model.Layout;
+import dev.ledgerline.bench.model.Schema;
 import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.synth.Synthesizer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,11 @@ public final class ShapeOptions {
     @Option(names = "--layout", description = "How paths look: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     private Layout layout = Layout.DATED;
 
+    @Option(
+            names = "--schema",
+            description = "The columns' names and types: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    private Schema schema = Schema.SHIPMENTS;
+
     @Option(names = "--columns", paramLabel = "N", description = "Columns with statistics (default: ${DEFAULT-VALUE}).")
     private int columns = 40;
 
@@ -38,6 +44,6 @@ public final class ShapeOptions {
         long usual = TableSpec.usualRemoved(files);
         long records = removed == null ? usual : removed;
         long dead = deadRows == null ? Math.min(records, usual) : deadRows;
-        return new TableSpec(files, records, dead, layout, columns, seed, Synthesizer.runRows(files));
+        return new TableSpec(files, records, dead, layout, columns, seed, Synthesizer.runRows(files), schema, false);
     }
 }

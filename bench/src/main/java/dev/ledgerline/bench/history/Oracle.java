@@ -86,7 +86,8 @@ public final class Oracle {
             return !table.isDeadRow(position) && removedAt(position) > version;
         }
         Windows.Window window = windows.holding(position);
-        return window.version() <= version && !(table.isDeadRow(position) && window.version() < version);
+        return window.version() <= version
+                && !(table.isDeadRow(position) && window.version() + windows.lag() <= version);
     }
 
     private long removedAt(long position) {

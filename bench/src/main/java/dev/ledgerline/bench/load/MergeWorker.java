@@ -7,7 +7,6 @@ import dev.ledgerline.bench.model.FileEntry;
 import dev.ledgerline.bench.model.FileNames;
 import dev.ledgerline.bench.model.FileNumbers;
 import dev.ledgerline.bench.model.Fingerprint;
-import dev.ledgerline.bench.model.Shape;
 import dev.ledgerline.bench.synth.PathOrder;
 import dev.ledgerline.bench.synth.RunGenerator;
 import dev.ledgerline.client.Actions;
@@ -17,7 +16,6 @@ import dev.ledgerline.client.Plan;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.sort.Change;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +82,7 @@ final class MergeWorker {
                 sink.remove(names.path(file));
                 sink.add(DataFile.of(names.path(rewritten), entry.sizeBytes())
                         .withModificationTime(entry.modificationMillis())
-                        .withPartitionValues(Map.of("event_date", Shape.EVENT_DATE.text(entry.day())))
+                        .withPartitionValues(entry.partitionValues())
                         .withStats(text.statistics(rewritten)));
             }
         });

@@ -73,7 +73,7 @@ final class Merges {
         Query query = session.workload().merges().get(index);
         AtomicReference<MergeInfo> opened = new AtomicReference<>();
         session.record(RequestClass.MERGE_PLAN, index, query, dueMicros, session.newestVersion(), () -> {
-            MergeInfo merge = session.table().openMerge(MergeRequest.of(query.sql(), settings.mergeTasks()));
+            MergeInfo merge = session.table().openMerge(MergeRequest.of(session.sql(query), settings.mergeTasks()));
             opened.set(merge);
             return Answer.now(merge.readVersion(), null);
         });
@@ -81,7 +81,7 @@ final class Merges {
     }
 
     private Optional<MergeInfo> find(int index) {
-        String where = session.workload().merges().get(index).sql();
+        String where = session.sql(session.workload().merges().get(index));
         // Like idle workers, the shards ask about once a second and not all at once.
         Threads.sleep(ASK_EVERY.multipliedBy(fleet.self().index() % 16 + 1).dividedBy(16));
         for (long polls = PATIENCE.dividedBy(ASK_EVERY); polls > 0; polls--) {

@@ -130,14 +130,19 @@ public final class Session implements AutoCloseable {
         Threads.sleepUntil(startNanos + micros * 1_000);
     }
 
+    /** The query in the words of this table's schema. */
+    public String sql(Query query) {
+        return query.sql(model.spec().schema());
+    }
+
     /** Plans at the newest version. */
     public Observation plan(RequestClass type, Query query, PlanFormat format, long dueMicros) {
-        PlanRequest request = PlanRequest.where(query.sql());
+        PlanRequest request = PlanRequest.where(sql(query));
         return record(type, 0, query, dueMicros, newestVersion(), () -> read(request, format));
     }
 
     Observation planAt(long version, Query query, long dueMicros) {
-        PlanRequest request = PlanRequest.where(query.sql()).at(At.version(version));
+        PlanRequest request = PlanRequest.where(sql(query)).at(At.version(version));
         return record(
                 RequestClass.OLDER_VERSION, 0, query, dueMicros, version, () -> read(request, PlanFormat.JSON_LINES));
     }

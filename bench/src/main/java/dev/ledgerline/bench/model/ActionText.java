@@ -17,8 +17,8 @@ public final class ActionText {
         text.append("{\"add\":{\"path\":\"").append(table.names().path(number));
         text.append("\",\"size\":").append(entry.sizeBytes());
         text.append(",\"modificationTime\":").append(entry.modificationMillis());
-        text.append(",\"partitionValues\":{\"event_date\":\"").append(Shape.EVENT_DATE.text(entry.day()));
-        text.append("\"},\"stats\":");
+        appendPartitionValues(text.append(",\"partitionValues\":"));
+        text.append(",\"stats\":");
         appendStatistics(number, text);
         text.append("}}\n");
     }
@@ -27,6 +27,16 @@ public final class ActionText {
         text.append("{\"remove\":{\"path\":\"")
                 .append(table.names().path(number))
                 .append("\"}}\n");
+    }
+
+    private void appendPartitionValues(StringBuilder text) {
+        text.append('{');
+        boolean first = true;
+        for (Column column : table.partitionColumns()) {
+            appendBound(column, entry.partitionValue(column), first, text);
+            first = false;
+        }
+        text.append('}');
     }
 
     public String statistics(long number) {

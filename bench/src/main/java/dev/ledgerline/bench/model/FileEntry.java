@@ -1,5 +1,8 @@
 package dev.ledgerline.bench.model;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 /** A cursor over one file's entry and, within it, one column's statistics. Each thread needs its own. */
 public final class FileEntry {
     private static final long HOUR_MILLIS = 3_600_000;
@@ -45,6 +48,18 @@ public final class FileEntry {
         return firstEventMillis / Arrivals.DAY_MILLIS;
     }
 
+    /** The file's value in a partition column. */
+    public long partitionValue(Column column) {
+        return column.shape() == Shape.DEPOT ? table.names().depot(position) : day();
+    }
+
+    public Map<String, String> partitionValues() {
+        Map<String, String> values = new LinkedHashMap<>();
+        table.partitionColumns()
+                .forEach(column -> values.put(column.name(), column.shape().text(partitionValue(column))));
+        return values;
+    }
+
     /** Works out a column's statistics, which the methods below then return. */
     public FileEntry select(Column column) {
         if (column.shape().isQueried()) {
@@ -76,10 +91,11 @@ public final class FileEntry {
     }
 
     private void selectQueried(Column column) {
-        hasBounds = column.shape() == Shape.EVENT_DATE || !table.missing(column).marks(position);
+        Shape spread = column.shape().spread();
+        hasBounds = spread == Shape.EVENT_DATE || !table.missing(column).marks(position);
         hasNullCount = hasBounds;
         nullCount = 0;
-        switch (column.shape()) {
+        switch (spread) {
             case EVENT_DATE -> setBounds(day(), day());
             case EVENT_TIME ->
                 setBounds(firstEventMillis, table.arrivals().lastEventMillis(position, firstEventMillis));
@@ -127,6 +143,10 @@ public final class FileEntry {
             case DATE -> spanNearly(day() - 14, day() + 14, low, high, 7);
             case PLACE -> spanNearly(0x10000, 0xFFFFF, low, high, 0x400);
             case SERIAL -> spanNearly(0, (1L << 60) - 1, low, high, 1L << 52);
+            case DEPOT -> {
+                nullCount = 0;
+                setBounds(partitionValue(column), partitionValue(column));
+            }
             default -> spanNearly(0, 15, low, high, 4);
         }
     }

@@ -8,11 +8,17 @@ import java.time.LocalDate;
  * path gives back its number and sorting needs only eight bytes a file.
  */
 public final class FileNames {
-    public static final int MAX_PATH_BYTES = 80;
+    public static final int MAX_PATH_BYTES = 256;
 
     private static final int UUID_LENGTH = 36;
     private static final byte[] HEX_DIGITS = ascii("0123456789abcdef");
     private static final byte[] DATE_KEY = ascii("event_date=");
+    private static final int DEPOTS = 500;
+    private static final int DAYS_PER_DEPOT = 1 << 10;
+    private static final int DIGEST_WORDS = 8;
+    private static final byte[] DEPOT_KEY = ascii("depot=D");
+    private static final byte[] FOLDERS = ascii(
+            "warehouse/logistics/production/europe-west/ingest/carrier-feeds/normalized/shipment-events/revision-0042/");
     private static final byte[] PART = ascii("part-");
     private static final byte[] EXTENSION = ascii(".parquet");
 
@@ -32,10 +38,16 @@ public final class FileNames {
     /** Paths sort by this small number first, and then by {@link #sortKey}. */
     public int folder(long number) {
         return switch (layout) {
-            case DATED -> (int) arrivals.day(FileNumbers.position(number));
+            case DATED, LONG -> (int) day(number);
+            case NESTED -> depot(FileNumbers.position(number)) * DAYS_PER_DEPOT + (int) day(number);
             case FLAT -> 0;
             case HASHED -> (int) Hashes.below(Hashes.of(key + 1, number), 256);
         };
+    }
+
+    int depot(long position) {
+        double fraction = Hashes.fraction(Hashes.of(key + 3, position));
+        return (int) (fraction * fraction * fraction * DEPOTS);
     }
 
     public long sortKey(long number) {
@@ -48,7 +60,7 @@ public final class FileNames {
 
     /** The number of the file with this path. */
     public long numberOf(String path) {
-        int at = path.length() - EXTENSION.length - UUID_LENGTH;
+        int at = path.length() - EXTENSION.length - UUID_LENGTH - (layout == Layout.LONG ? 1 + 8 * DIGEST_WORDS : 0);
         long sortKey = (Long.parseLong(path, at, at + 8, 16) << 28)
                 | (Long.parseLong(path, at + 9, at + 13, 16) << 12)
                 | Long.parseLong(path, at + 15, at + 18, 16);
@@ -62,9 +74,13 @@ public final class FileNames {
 
     /** Spells the path at the start of {@code into}, and returns its length. */
     public int spell(long number, byte[] into) {
-        int at = 0;
-        if (layout == Layout.DATED) {
-            at = spellDate(folder(number), into, put(DATE_KEY, into, at));
+        int at = layout == Layout.LONG ? put(FOLDERS, into, 0) : 0;
+        if (layout == Layout.NESTED) {
+            at = spellHex(depot(FileNumbers.position(number)), 3, into, put(DEPOT_KEY, into, at));
+            into[at++] = '/';
+        }
+        if (layout != Layout.FLAT && layout != Layout.HASHED) {
+            at = spellDate(day(number), into, put(DATE_KEY, into, at));
             into[at++] = '/';
         }
         if (layout == Layout.HASHED) {
@@ -73,7 +89,21 @@ public final class FileNames {
         } else {
             at = put(PART, into, at);
         }
-        return put(EXTENSION, into, spellUuid(number, into, at));
+        at = spellUuid(number, into, at);
+        return put(EXTENSION, into, layout == Layout.LONG ? spellDigest(number, into, at) : at);
+    }
+
+    private long day(long number) {
+        return arrivals.day(FileNumbers.position(number));
+    }
+
+    private int spellDigest(long number, byte[] into, int start) {
+        long seed = Hashes.of(key + 4, number);
+        int at = spellGroup(seed, 8, into, start);
+        for (int word = 1; word < DIGEST_WORDS; word++) {
+            at = spellHex(Hashes.of(seed, word), 8, into, at);
+        }
+        return at;
     }
 
     private int spellUuid(long number, byte[] into, int start) {
@@ -98,7 +128,7 @@ public final class FileNames {
         return at + digits;
     }
 
-    private static int spellDate(long day, byte[] into, int at) {
+    static int spellDate(long day, byte[] into, int at) {
         LocalDate date = LocalDate.ofEpochDay(day);
         int digits = date.getYear() * 1_000_000 + date.getMonthValue() * 1_000 + date.getDayOfMonth();
         for (int place = 9; place >= 0; place--) {

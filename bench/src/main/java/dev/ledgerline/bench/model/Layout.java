@@ -9,7 +9,11 @@ public enum Layout {
     /** {@code part-<uuid>.parquet} */
     FLAT,
     /** {@code <2 hex>/<uuid>.parquet} */
-    HASHED;
+    HASHED,
+    /** Like {@link #DATED}, below nine more folders and with a 64-digit digest after the UUID: 241 bytes. */
+    LONG,
+    /** {@code depot=D042/event_date=2026-12-01/part-<uuid>.parquet}, partitioned by both. */
+    NESTED;
 
     @Override
     public String toString() {

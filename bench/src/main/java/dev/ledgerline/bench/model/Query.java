@@ -30,12 +30,16 @@ public record Query(int columnIndex, long low, long high, long firstDay, long la
 
     /** The condition in SQL; empty for {@link #ALL}. */
     public String sql() {
+        return sql(Schema.SHIPMENTS);
+    }
+
+    public String sql(Schema schema) {
         List<String> terms = new ArrayList<>();
         if (lastDay != OPEN) {
-            terms.add(term(Columns.EVENT_DATE, firstDay, lastDay));
+            terms.add(term(schema.counterpart(Columns.EVENT_DATE), firstDay, lastDay));
         }
         if (column().shape() != Shape.EVENT_DATE) {
-            terms.add(term(column(), low, high));
+            terms.add(term(schema.counterpart(column()), low, high));
         }
         return String.join(" AND ", terms);
     }
@@ -94,7 +98,7 @@ public record Query(int columnIndex, long low, long high, long firstDay, long la
     private static String term(Column column, long low, long high) {
         Shape shape = column.shape();
         String name = column.name();
-        if (shape == Shape.WEIGHT) {
+        if (shape.spread() == Shape.WEIGHT) {
             // Halfway between two stored values, so that the answer does not hang on how a double rounds.
             String above = name + " > " + shape.text(low - 1) + "5";
             return high == OPEN ? above : above + " AND " + name + " < " + shape.text(high) + "5";
@@ -107,7 +111,7 @@ public record Query(int columnIndex, long low, long high, long firstDay, long la
             String code = shape.text(low);
             return name + " LIKE '" + code.substring(0, code.length() - freeDigits) + "%'";
         }
-        if (shape == Shape.EVENT_TIME) {
+        if (shape.spread() == Shape.EVENT_TIME) {
             return name + " >= " + literal(shape, low) + " AND " + name + " < " + literal(shape, high + 1);
         }
         return name + " BETWEEN " + literal(shape, low) + " AND " + literal(shape, high);
@@ -118,7 +122,7 @@ public record Query(int columnIndex, long low, long high, long firstDay, long la
         return switch (shape) {
             case EVENT_DATE -> "DATE '" + text + "'";
             case EVENT_TIME -> "TIMESTAMP '" + text.replace('T', ' ').replace("Z", "") + "'";
-            case NARROW_CODE -> "'" + text + "'";
+            case NARROW_CODE, NARROW_URN, DAY_TEXT -> "'" + text + "'";
             default -> text;
         };
     }

@@ -35,14 +35,26 @@ public enum Shape {
     PLACE(Primitive.STRING),
     SERIAL(Primitive.STRING),
     /** All null in every file. */
-    UNUSED(Primitive.STRING);
+    UNUSED(Primitive.STRING),
+    /** The first partition column of {@link Layout#NESTED}: 500 values, of which the first has an eighth of the files. */
+    DEPOT(Primitive.STRING),
+    // These are spread like the queried shapes, and have other types.
+    DAY_TEXT(Primitive.STRING, EVENT_DATE),
+    EPOCH_MILLIS(Primitive.LONG, EVENT_TIME),
+    /** All values share their first 40 bytes. */
+    NARROW_URN(Primitive.STRING, NARROW_ID),
+    /** Comes in clumps, with ever wider gaps between them. */
+    NARROW_AMOUNT(new DataType.Decimal(38, 2), NARROW_CODE),
+    FEE(new DataType.Decimal(9, 2), WEIGHT);
 
-    public static final int MAX_STRING_BYTES = 17;
+    public static final int MAX_STRING_BYTES = 52;
 
     private static final byte[] HEX_DIGITS = ascii("0123456789ABCDEF");
     private static final byte[] NARROW_CODE_PREFIX = ascii("HF");
     private static final byte[] PLACE_PREFIX = ascii("DP-");
     private static final byte[] SERIAL_PREFIX = ascii("SN");
+    private static final byte[] DEPOT_PREFIX = ascii("D");
+    private static final byte[] URN_PREFIX = ascii("urn:example:payments:europe-west:ledger:");
     private static final byte[][] WORDS = Arrays.stream(("accepted archived boarded booked cancelled collected delayed"
                             + " delivered inspected loaded pending refused stored transferred unloaded weighed")
                     .split(" ", -1))
@@ -52,8 +64,27 @@ public enum Shape {
     @SuppressWarnings("ImmutableEnumChecker") // Scalar types are immutable.
     private final DataType type;
 
+    private final Shape spread;
+
     Shape(DataType type) {
         this.type = type;
+        this.spread = this;
+    }
+
+    Shape(DataType type, Shape spread) {
+        this.type = type;
+        this.spread = spread;
+    }
+
+    /** The shape whose bounds this one has in the model. */
+    Shape spread() {
+        return spread;
+    }
+
+    /** The real value, unscaled, of a column of numbers. The order is kept. */
+    public long number(long value) {
+        long clump = this == NARROW_AMOUNT ? value >>> 22 : 0;
+        return value + clump * clump * clump;
     }
 
     public DataType type() {
@@ -62,7 +93,7 @@ public enum Shape {
 
     /** Whether the benchmark's queries name columns of this shape. */
     boolean isQueried() {
-        return compareTo(WEIGHT) <= 0;
+        return spread.compareTo(WEIGHT) <= 0;
     }
 
     /** Spells a string column's value at the start of {@code into}, and returns its length. */
@@ -71,6 +102,9 @@ public enum Shape {
             case NARROW_CODE -> spell(NARROW_CODE_PREFIX, value, 12, into);
             case PLACE -> spell(PLACE_PREFIX, value, 5, into);
             case SERIAL -> spell(SERIAL_PREFIX, value, 15, into);
+            case DEPOT -> spell(DEPOT_PREFIX, value, 3, into);
+            case NARROW_URN -> spell(URN_PREFIX, value, 12, into);
+            case DAY_TEXT -> FileNames.spellDate(value, into, 0);
             default -> spell(WORDS[(int) value], 0, 0, into);
         };
     }
@@ -87,7 +121,8 @@ public enum Shape {
             byte[] bytes = new byte[MAX_STRING_BYTES];
             text.append(new String(bytes, 0, spell(value, bytes), StandardCharsets.US_ASCII));
         } else {
-            text.append(BigDecimal.valueOf(value, this == MEASURE ? 9 : 2).toPlainString());
+            text.append(
+                    BigDecimal.valueOf(number(value), this == MEASURE ? 9 : 2).toPlainString());
         }
     }
 

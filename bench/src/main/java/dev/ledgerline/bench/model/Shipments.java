@@ -1,6 +1,9 @@
 package dev.ledgerline.bench.model;
 
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** The synthetic table of one {@link TableSpec}. Immutable, and safe to share between threads. */
 public final class Shipments {
@@ -11,26 +14,28 @@ public final class Shipments {
 
     private final TableSpec spec;
     private final List<Column> columns;
+    private final List<Column> partitionColumns;
     private final Arrivals arrivals;
     private final FileNames names;
     private final NarrowValues shipmentIds;
     private final NarrowValues trackingNumbers;
     private final Sprinkle outliers;
-    private final List<Sprinkle> missing;
+    private final Map<Shape, Sprinkle> missing = new EnumMap<>(Shape.class);
     private final long entryKey;
 
     public Shipments(TableSpec spec) {
         this.spec = spec;
-        this.columns = Columns.first(spec.columns());
+        this.columns = spec.allColumns();
+        this.partitionColumns = spec.partitionColumns();
         this.arrivals = new Arrivals(spec.rows(), Hashes.of(spec.seed(), 1));
         this.names = new FileNames(spec.layout(), arrivals, Hashes.of(spec.seed(), 2));
         this.shipmentIds = new NarrowValues(spec.rows(), Hashes.of(spec.seed(), 3));
         this.trackingNumbers = new NarrowValues(spec.rows(), Hashes.of(spec.seed(), 4));
         this.outliers = new Sprinkle(1_000, Hashes.of(spec.seed(), 5));
         this.entryKey = Hashes.of(spec.seed(), 6);
-        this.missing = Columns.QUERIED.stream()
-                .map(column -> new Sprinkle(100_000, Hashes.of(spec.seed(), 100L + column.index())))
-                .toList();
+        for (Column column : Columns.QUERIED) {
+            missing.put(column.shape(), new Sprinkle(100_000, Hashes.of(spec.seed(), 100L + column.index())));
+        }
     }
 
     public TableSpec spec() {
@@ -41,8 +46,13 @@ public final class Shipments {
         return columns;
     }
 
+    public List<Column> partitionColumns() {
+        return partitionColumns;
+    }
+
+    /** Whether the table has this one of {@link Columns#QUERIED}, or its counterpart. */
     public boolean has(Column column) {
-        return column.index() < columns.size();
+        return column.index() < spec.columns();
     }
 
     public Arrivals arrivals() {
@@ -78,7 +88,7 @@ public final class Shipments {
 
     /** The positions that lack statistics for a queried column. */
     Sprinkle missing(Column column) {
-        return missing.get(column.index());
+        return Objects.requireNonNull(missing.get(column.shape().spread()));
     }
 
     Sprinkle outliers() {
@@ -86,6 +96,6 @@ public final class Shipments {
     }
 
     NarrowValues narrowValues(Column column) {
-        return column.shape() == Shape.NARROW_ID ? shipmentIds : trackingNumbers;
+        return column.shape().spread() == Shape.NARROW_ID ? shipmentIds : trackingNumbers;
     }
 }

@@ -7,6 +7,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * All that decides a synthetic table. It is kept in the metadata of the table's first column, so that a load
@@ -15,24 +16,50 @@ import java.util.Map;
  * @param files live files
  * @param removed removal records
  * @param deadRows how many of the removed files still lie in runs as dead rows; compaction has dropped the others
- * @param runRows the size of the largest runs
+ * @param runRows the size of the largest runs, or of the commits if the table is {@code grown}
+ * @param grown whether a coordinator built it from commits
  */
-public record TableSpec(long files, long removed, long deadRows, Layout layout, int columns, long seed, int runRows) {
+public record TableSpec(
+        long files,
+        long removed,
+        long deadRows,
+        Layout layout,
+        int columns,
+        long seed,
+        int runRows,
+        Schema schema,
+        boolean grown) {
     public static final int MIN_COLUMNS = 3;
     public static final long MAX_FILES = 2_000_000_000L;
 
     /** The main job's table has 35 removal records for every 100 live files, and all are still dead rows. */
     private static final int USUAL_REMOVED_PERCENT = 35;
 
+    private static final int MOST_FILES_PER_COMMIT = 50_000;
     private static final String METADATA_KEY = "ledgerline.synth";
 
     public TableSpec {
+        // Tables from before there was a choice name no schema.
+        schema = Objects.requireNonNullElse(schema, Schema.SHIPMENTS);
         require(files >= 1 && files <= MAX_FILES, "--files must be from 1 to " + MAX_FILES + ".");
         require(removed >= 0 && removed <= MAX_FILES, "--removed must be from 0 to " + MAX_FILES + ".");
         require(deadRows >= 0 && deadRows <= removed, "--dead-rows must be from 0 to the number of removal records.");
         require(
                 columns >= MIN_COLUMNS && columns <= TableDefinition.MAX_LEAVES,
                 "--columns must be from " + MIN_COLUMNS + " to " + TableDefinition.MAX_LEAVES + ".");
+    }
+
+    public TableSpec(long files, long removed, long deadRows, Layout layout, int columns, long seed, int runRows) {
+        this(files, removed, deadRows, layout, columns, seed, runRows, Schema.SHIPMENTS, false);
+    }
+
+    /** The same files, added by commits of this size. */
+    public TableSpec grownBy(int filesPerCommit) {
+        require(
+                filesPerCommit >= 1 && filesPerCommit <= MOST_FILES_PER_COMMIT,
+                "--files-per-commit must be from 1 to " + MOST_FILES_PER_COMMIT + ".");
+        require(deadRows == removed, "Commits can remove only files that they added. Set --dead-rows to --removed.");
+        return new TableSpec(files, removed, deadRows, layout, columns, seed, filesPerCommit, schema, true);
     }
 
     public static long usualRemoved(long files) {
@@ -46,12 +73,31 @@ public record TableSpec(long files, long removed, long deadRows, Layout layout, 
 
     public TableDefinition definition() {
         List<Field> fields = new ArrayList<>();
-        for (Column column : Columns.first(columns)) {
+        for (Column column : allColumns()) {
             Map<String, Object> metadata =
                     fields.isEmpty() ? Map.of(METADATA_KEY, Json.mapper().convertValue(this, Map.class)) : Map.of();
             fields.add(new Field(column.name(), column.shape().type(), true, metadata));
         }
-        return TableDefinition.of(fields, List.of(Columns.EVENT_DATE.name()));
+        return TableDefinition.of(
+                fields, partitionColumns().stream().map(Column::name).toList());
+    }
+
+    /** In the schema's order. {@link Layout#NESTED} adds its depot at the end. */
+    List<Column> allColumns() {
+        List<Column> all = new ArrayList<>(schema.columns(columns));
+        if (layout == Layout.NESTED) {
+            all.add(depot());
+        }
+        return List.copyOf(all);
+    }
+
+    List<Column> partitionColumns() {
+        Column date = schema.counterpart(Columns.EVENT_DATE);
+        return layout == Layout.NESTED ? List.of(depot(), date) : List.of(date);
+    }
+
+    private Column depot() {
+        return new Column(columns, "depot", Shape.DEPOT);
     }
 
     public static TableSpec of(TableDefinition definition) {

@@ -39,14 +39,18 @@ public final class EmbeddedPlanner implements AutoCloseable {
     public Fingerprint plan(Query query, At at) {
         View view = ledger.table(table).read(at);
         AtomicReference<Fingerprint> sum = new AtomicReference<>(Fingerprint.EMPTY);
-        planner.forEach(view.files(), Condition.parse(query.sql(), view.definition()), KeyRange.ALL, selection -> {
-            Fingerprint.Builder files = new Fingerprint.Builder();
-            EntryCursor entry = selection.run().entries(selection.rows());
-            while (entry.advance()) {
-                files.add(entry.pathBytes(), 0, entry.pathLength(), entry.size());
-            }
-            sum.accumulateAndGet(files.build(), Fingerprint::plus);
-        });
+        planner.forEach(
+                view.files(),
+                Condition.parse(query.sql(TableSpec.of(view.definition()).schema()), view.definition()),
+                KeyRange.ALL,
+                selection -> {
+                    Fingerprint.Builder files = new Fingerprint.Builder();
+                    EntryCursor entry = selection.run().entries(selection.rows());
+                    while (entry.advance()) {
+                        files.add(entry.pathBytes(), 0, entry.pathLength(), entry.size());
+                    }
+                    sum.accumulateAndGet(files.build(), Fingerprint::plus);
+                });
         return Objects.requireNonNull(sum.get());
     }
 

@@ -65,11 +65,13 @@ public final class Job {
     private static void describe(TableSpec spec, ClusterSettings settings, PrintWriter out) {
         Lines.print(
                 out,
-                "%,d live files, %,d removal records, %d columns, %s layout",
+                "%,d live files, %,d removal records, %d columns, %s layout, %s schema%s",
                 spec.files(),
                 spec.removed(),
                 spec.columns(),
-                spec.layout());
+                spec.layout(),
+                spec.schema(),
+                spec.grown() ? ", grown through commits" : "");
         Lines.print(
                 out,
                 "%d x %,d MiB of coordinator, %s, %s page cache",

@@ -7,6 +7,7 @@ import dev.ledgerline.bench.model.FileEntry;
 import dev.ledgerline.bench.model.Shape;
 import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.DoubleVector;
+import dev.ledgerline.core.run.Int128Vector;
 import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
@@ -15,18 +16,17 @@ import dev.ledgerline.core.run.Vector;
 
 /** Copies one column's statistics from the model into a batch, in the units that runs store. */
 final class ColumnFiller {
+    private static final int LONG_DIGITS = 18;
+
     private final Column column;
-    private final long scale;
     private final Vector minimums;
     private final Vector maximums;
     private final LongVector nullCounts;
     private final byte[] spelled = new byte[Shape.MAX_STRING_BYTES];
 
     ColumnFiller(Column column, RowBatch batch) {
-        DataType type = column.shape().type();
-        Kind kind = type == Primitive.STRING ? Kind.BYTES : type == Primitive.DOUBLE ? Kind.DOUBLE : Kind.LONG;
+        Kind kind = kindOf(column);
         this.column = column;
-        this.scale = type == Primitive.TIMESTAMP ? 1_000 : 1;
         this.minimums = batch.vector(StreamId.min(column.index(), kind));
         this.maximums = batch.vector(StreamId.max(column.index(), kind));
         this.nullCounts = batch.longs(StreamId.nullCount(column.index()));
@@ -38,16 +38,27 @@ final class ColumnFiller {
             nullCounts.set(row, entry.nullCount());
         }
         if (entry.hasBounds()) {
-            set(minimums, row, entry.minimum());
-            set(maximums, row, entry.maximum());
+            set(column, minimums, row, entry.minimum(), spelled);
+            set(column, maximums, row, entry.maximum(), spelled);
         }
     }
 
-    private void set(Vector vector, int row, long value) {
+    static Kind kindOf(Column column) {
+        DataType type = column.shape().type();
+        if (type instanceof DataType.Decimal decimal && decimal.precision() > LONG_DIGITS) {
+            return Kind.INT128;
+        }
+        return type == Primitive.STRING ? Kind.BYTES : type == Primitive.DOUBLE ? Kind.DOUBLE : Kind.LONG;
+    }
+
+    /** Stores a column's value in a vector of its kind, using {@code spelled} as scratch space. */
+    static void set(Column column, Vector vector, int row, long value, byte[] spelled) {
         if (vector instanceof LongVector longs) {
-            longs.set(row, value * scale);
+            longs.set(row, column.shape().type() == Primitive.TIMESTAMP ? value * 1_000 : value);
         } else if (vector instanceof DoubleVector doubles) {
             doubles.set(row, column.shape().toDouble(value));
+        } else if (vector instanceof Int128Vector wide) {
+            wide.set(row, 0, column.shape().number(value));
         } else {
             ((BytesVector) vector).set(row, spelled, 0, column.shape().spell(value, spelled));
         }

@@ -2,20 +2,15 @@ package dev.ledgerline.bench.synth;
 
 import dev.ledgerline.bench.model.FileEntry;
 import dev.ledgerline.bench.model.FileNames;
-import dev.ledgerline.bench.model.Shape;
 import dev.ledgerline.bench.model.Shipments;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.StreamId;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
@@ -34,7 +29,6 @@ public final class RunGenerator {
     private final LongConsumer progress;
     private final FileEntry entry;
     private final byte[] path = new byte[FileNames.MAX_PATH_BYTES];
-    private final Map<Long, byte[]> partitionTexts = new HashMap<>();
 
     /** @param progress is told of the rows written */
     public RunGenerator(Shipments table, Runs runs, long bornSlot, LongConsumer progress) {
@@ -48,15 +42,13 @@ public final class RunGenerator {
     /** A run of adds with all their statistics, or none if there are no files. */
     public List<RunRef> adds(long[] numbers) {
         RowBatch batch = new RowBatch();
-        LongVector days = batch.longs(StreamId.partition(0, Kind.LONG));
+        PartitionFiller partitions = new PartitionFiller(table, batch);
         LongVector records = batch.longs(StreamId.NUM_RECORDS);
         ColumnFiller[] columns = table.columns().stream()
                 .map(column -> new ColumnFiller(column, batch))
                 .toArray(ColumnFiller[]::new);
         return write(numbers, batch, row -> {
-            byte[] text = partitionTexts.computeIfAbsent(entry.day(), RunGenerator::partitionText);
-            batch.setPartitionValues(row, text, 0, text.length);
-            days.set(row, entry.day());
+            partitions.fill(row, entry);
             records.set(row, entry.records());
             for (ColumnFiller column : columns) {
                 column.fill(row, entry);
@@ -89,9 +81,5 @@ public final class RunGenerator {
         entry.moveTo(number);
         int length = table.names().spell(number, path);
         return batch.addEntry(path, 0, length, entry.sizeBytes(), entry.modificationMillis(), RowBatch.DATA_CHANGE);
-    }
-
-    private static byte[] partitionText(long day) {
-        return ("{\"event_date\":\"" + Shape.EVENT_DATE.text(day) + "\"}").getBytes(StandardCharsets.UTF_8);
     }
 }

@@ -15,6 +15,7 @@ import dev.ledgerline.bench.history.RequestClass;
 import dev.ledgerline.bench.model.ActionText;
 import dev.ledgerline.bench.model.Layout;
 import dev.ledgerline.bench.model.Query;
+import dev.ledgerline.bench.model.Schema;
 import dev.ledgerline.bench.model.Shipments;
 import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.model.Windows;
@@ -81,9 +82,24 @@ class LoadGeneratorTest {
         }
     }
 
-    @Test
-    void synthStoresJustWhatCommittingTheSameFilesWould() {
-        TableSpec spec = synthesize(new TableSpec(3_000, 0, 0, Layout.DATED, 40, 5, 8_000));
+    @ParameterizedTest
+    @CsvSource({"NESTED, PAYMENTS, false", "LONG, SHIPMENTS, true"})
+    void theLoadGetsRightAnswersFromTablesOfOtherShapes(Layout layout, Schema schema, boolean grown) {
+        TableSpec spec = new TableSpec(30_000, 10_000, 10_000, layout, 8, 5, 16_000, schema, false);
+        if (grown) {
+            Growth.grow(spec.grownBy(500), client, TABLE);
+        } else {
+            synthesize(spec);
+        }
+
+        assertThat(client.table(TABLE).describe().liveFiles()).isEqualTo(30_000);
+        assertThat(Checker.problems(run(load(Removals.USUAL, 1, grown)))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DATED, SHIPMENTS", "NESTED, PAYMENTS"})
+    void synthStoresJustWhatCommittingTheSameFilesWould(Layout layout, Schema schema) {
+        TableSpec spec = synthesize(new TableSpec(3_000, 0, 0, layout, 40, 5, 8_000, schema, false));
         StringBuilder actions = new StringBuilder();
         ActionText text = new ActionText(new Shipments(spec));
         IntStream.range(0, 3_000).forEach(file -> text.appendAdd(file, actions));

@@ -104,7 +104,7 @@ class ShipmentsTest {
                 .doesNotHaveDuplicates()
                 .allMatch(
                         path -> path.matches(
-                                "(event_date=\\d{4}-\\d\\d-\\d\\d/part-|part-|\\p{XDigit}{2}/)[0-9a-f-]{14}4[0-9a-f-]{21}\\.parquet"));
+                                "((.*/)?event_date=\\d{4}-\\d\\d-\\d\\d/part-|part-|\\p{XDigit}{2}/)[0-9a-f-]{14}4[0-9a-f-]{21}(-[0-9a-f]{64})?\\.parquet"));
         assertThat(paths.stream().mapToLong(names::numberOf).sorted().toArray())
                 .isEqualTo(Arrays.stream(numbers).sorted().toArray());
     }
