@@ -5,13 +5,20 @@ import static dev.ledgerline.s3.CachedObject.chunkOf;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.store.CacheFile;
 import dev.ledgerline.core.store.LocalDisk;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -27,6 +34,13 @@ final class RangeCache {
     private static final int LONGEST_FETCH_CHUNKS = 16;
     private static final int LONGEST_WINDOW_CHUNKS = 32;
     private static final int READ_AHEAD_THREADS = 16;
+
+    /** With the other threads that wait for S3, these still leave connections for commits. */
+    private static final int FETCHING_THREADS = 40;
+
+    /** What is fetched at once must not push itself out before it is read. */
+    private static final int CAP_BYTES_PER_FETCHED_BYTE = 16;
+
     private static final int COPY_BUFFER_BYTES = 32 << 10;
 
     /** The heap that describes cached objects, about 1 KiB each, is held to an eighth of the heap cache's size. */
@@ -36,6 +50,17 @@ final class RangeCache {
     private final LocalDisk disk;
     private final Cache<String, CachedObject> objects;
     private final ThreadPoolExecutor readers;
+
+    /** Each caller waits for what it has queued, which bounds the queue. */
+    private final ThreadPoolExecutor fetchers = new ThreadPoolExecutor(
+            FETCHING_THREADS,
+            FETCHING_THREADS,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            RangeCache::newReader);
+
+    private record Chunk(String key, CachedObject object, int number) {}
 
     RangeCache(Bucket bucket, Resources resources) {
         this.bucket = bucket;
@@ -59,6 +84,7 @@ final class RangeCache {
                 RangeCache::newReader,
                 new ThreadPoolExecutor.DiscardPolicy());
         this.readers.allowCoreThreadTimeOut(true);
+        this.fetchers.allowCoreThreadTimeOut(true);
     }
 
     LocalDisk disk() {
@@ -110,6 +136,33 @@ final class RangeCache {
         for (int chunk = chunkOf(offset); chunk < end && hasRoom(); chunk++) {
             fetch(key, object, chunk, Math.min(LONGEST_FETCH_CHUNKS, end - chunk));
         }
+    }
+
+    /** The caller takes part, so that a few chunks do not wait behind someone else's hundreds. */
+    void fetchAll(List<Store.Range> ranges) {
+        List<FutureTask<Boolean>> fetches = lackingChunks(ranges).stream()
+                .map(chunk -> new FutureTask<>(() -> fetchQuietly(chunk.key, chunk.object, chunk.number, 1), true))
+                .toList();
+        fetches.stream().skip(1).forEach(fetchers::execute);
+        fetches.forEach(FutureTask::run);
+        fetches.forEach(Cores::await);
+    }
+
+    private Set<Chunk> lackingChunks(List<Store.Range> ranges) {
+        long most = hasRoom() ? disk.capBytes() / CAP_BYTES_PER_FETCHED_BYTE / CHUNK_BYTES : 0;
+        Set<Chunk> lacking = new LinkedHashSet<>();
+        for (Store.Range range : ranges) {
+            if (range.offset() >= 0 && range.offset() <= CachedObject.CACHEABLE_BYTES - range.length()) {
+                CachedObject object = objectFor(range.name());
+                int last = chunkOf(range.offset() + range.length() - 1);
+                for (int chunk = chunkOf(range.offset()); chunk <= last && lacking.size() < most; chunk++) {
+                    if (object.lacks(chunk)) {
+                        lacking.add(new Chunk(range.name(), object, chunk));
+                    }
+                }
+            }
+        }
+        return lacking;
     }
 
     void adopt(String key, CacheFile wholeCopy) {

@@ -86,6 +86,13 @@ final class S3Store implements Store {
     }
 
     @Override
+    public void fetchAll(List<Range> ranges) {
+        if (cache != null) {
+            cache.fetchAll(ranges);
+        }
+    }
+
+    @Override
     public void fetch(String name, long offset, long length) {
         if (cache != null) {
             cache.fetchNow(name, offset, length);

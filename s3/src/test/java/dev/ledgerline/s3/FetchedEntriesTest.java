@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
 import dev.ledgerline.core.run.Kind;
+import dev.ledgerline.core.run.Prefetch;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunRef;
@@ -15,9 +17,14 @@ import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.StreamId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 
 class FetchedEntriesTest {
     private static final int ROWS = 140_000;
@@ -43,6 +50,61 @@ class FetchedEntriesTest {
             }
             assertThat(bucket.relay.requests()).hasSize(requests);
         }
+    }
+
+    @Test
+    void afterAPrefetchScatteredRowsAndTheirStatisticsAreReadWithoutAskingS3() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(1 << 30)) {
+            RunRef ref = write(new Runs(bucket.direct, bucket.resources));
+            Run run = new Runs(bucket.store, bucket.resources).open(ref);
+            int[] rows = {5, 40_000, 65_535, 65_536, ROWS - 1};
+
+            prefetch(run, rows);
+            int requests = bucket.relay.requests().size();
+            bucket.relay.script(Collections.nCopies(100, FaultyRelay.error(403, "AccessDenied"))
+                    .toArray(FaultyRelay.Fault[]::new));
+            RowBatch batch = new RowBatch();
+            new BlockReader().readRows(run, rows, 0, rows.length, batch);
+
+            assertThat(batch.sizes().get(rows.length - 1)).isEqualTo(ROWS - 1);
+            assertThat(batch.streams()).hasSize(12);
+            assertThat((long) requests * CachedObject.CHUNK_BYTES).isLessThan(ref.bytes());
+        }
+    }
+
+    @Test
+    void aPrefetchAsksForTheFootersOfAllPartsAtOnce() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(1 << 30)) {
+            RunRef ref = write(new Runs(bucket.direct, bucket.resources));
+            Run run = new Runs(bucket.store, bucket.resources).open(ref);
+            run.partOf(0);
+            CountDownLatch unasked = new CountDownLatch(run.partCount());
+            AtomicInteger metTheOthers = new AtomicInteger();
+            FaultyRelay.Fault waitForTheOthers = upstream -> {
+                unasked.countDown();
+                metTheOthers.addAndGet(await(unasked) ? 1 : 0);
+                return upstream.forward();
+            };
+            bucket.relay.script(waitForTheOthers, waitForTheOthers, waitForTheOthers);
+
+            prefetch(run, 0, 70_000, ROWS - 1);
+
+            assertThat(metTheOthers).hasValue(3);
+        }
+    }
+
+    private static boolean await(CountDownLatch latch) throws IOException {
+        try {
+            return latch.await(10, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            throw new IOException(e);
+        }
+    }
+
+    private static void prefetch(Run run, int... rows) {
+        Prefetch prefetch = new Prefetch();
+        prefetch.addRows(run, RoaringBitmap.bitmapOf(rows), true);
+        prefetch.await();
     }
 
     private static List<Integer> rowsOf(Run run, String path) {

@@ -35,6 +35,13 @@ final class Extents implements Retained {
         return end;
     }
 
+    /** Visits a section, if there is one. */
+    void visit(int index, Stretches visitor) {
+        if (length(index) > 0) {
+            visitor.accept(offsets[index], lengths[index]);
+        }
+    }
+
     /** Visits the first {@code count} sections, those that follow one another as one. */
     void forEachStretch(int count, Stretches visitor) {
         long start = 0;

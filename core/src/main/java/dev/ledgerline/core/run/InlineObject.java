@@ -1,5 +1,6 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.store.Store;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,12 @@ final class InlineObject extends RunObject {
 
     @Override
     void prefetch(long offset, long length) {}
+
+    @Override
+    @Nullable
+    Store remoteStore() {
+        return null;
+    }
 
     @Override
     RunObject uncached() {

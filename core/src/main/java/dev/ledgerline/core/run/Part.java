@@ -78,9 +78,21 @@ public final class Part {
         if (section < 0) {
             return null;
         }
-        Extents extents = blockCount() > 1 ? directory(section, stream).blocks() : footer.sections();
+        Extents extents = blockExtents(section, stream);
         int index = blockCount() > 1 ? block : section;
         return extents.length(index) == 0 ? null : reader.open(object, extents.offset(index), extents.length(index));
+    }
+
+    /** Visits where a stream's block lies, if it is stored. */
+    void visitBlock(StreamId stream, int block, Extents.Stretches visitor) {
+        int section = footer.sectionOf(stream);
+        if (section >= 0) {
+            blockExtents(section, stream).visit(blockCount() > 1 ? block : section, visitor);
+        }
+    }
+
+    private Extents blockExtents(int section, StreamId stream) {
+        return blockCount() > 1 ? directory(section, stream).blocks() : footer.sections();
     }
 
     /** Says that most of the part is about to be read. */

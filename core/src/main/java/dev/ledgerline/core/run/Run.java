@@ -63,6 +63,20 @@ public final class Run {
         return new Part(object, footer, parts.zoneStart(part));
     }
 
+    /** Whether a read may cost a request, so that a {@link Prefetch} pays. */
+    public boolean isRemote() {
+        return object(0).remoteStore() != null;
+    }
+
+    void visitFooter(int part, Extents.Stretches visitor) {
+        if (hasManifest()) {
+            visitor.accept(
+                    manifest().sections().offset(part), manifest().sections().length(part));
+        } else {
+            ref.visitFooter(visitor);
+        }
+    }
+
     /** The streams in which some row has a value. */
     public List<StreamId> streams() {
         return hasManifest() ? manifest().streams() : part(0).streams();

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
 
     /** Lets a slow store fetch a range in parallel, since most of it is about to be read. */
     abstract void prefetch(long offset, long length);
+
+    /** The store, if reading it costs a request. */
+    abstract @Nullable Store remoteStore();
 
     /** The same object, which reads every section anew and leaves the shared cache alone. */
     abstract RunObject uncached();

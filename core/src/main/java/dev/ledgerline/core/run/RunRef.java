@@ -138,6 +138,10 @@ public final class RunRef {
     }
 
     /** The footer of the only part or of the manifest, whichever {@code root} is. */
+    void visitFooter(Extents.Stretches visitor) {
+        visitor.accept(footerOffset, footerLength);
+    }
+
     Footer footerIn(RunObject root) {
         return root.footer(footerOffset, footerLength, rows);
     }

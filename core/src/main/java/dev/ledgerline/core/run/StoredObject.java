@@ -61,6 +61,12 @@ final class StoredObject extends RunObject {
     }
 
     @Override
+    @Nullable
+    Store remoteStore() {
+        return store.isRemote() ? store : null;
+    }
+
+    @Override
     RunObject uncached() {
         return new StoredObject(run, part, name, store, location, null);
     }

@@ -112,9 +112,14 @@ public final class Scan implements AutoCloseable {
         List<Chunk> chunks = new ArrayList<>();
         for (List<Selection> files : backlog.take(most, filesEach)) {
             PlanFormat.Encoder encoder = idleEncoders.isEmpty() ? format.newEncoder() : idleEncoders.remove();
-            chunks.add(new Chunk(encoder, Selection.count(files), new FutureTask<>(() -> encoder.encode(files))));
+            chunks.add(new Chunk(encoder, Selection.count(files), new FutureTask<>(() -> encode(encoder, files))));
         }
         return chunks;
+    }
+
+    private ByteBuffer encode(PlanFormat.Encoder encoder, List<Selection> files) {
+        Selection.prefetch(files, format.statsColumns() > 0);
+        return encoder.encode(files);
     }
 
     private void lend(Chunk chunk) {

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.scan;
 
 import dev.ledgerline.core.run.Part;
+import dev.ledgerline.core.run.Prefetch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.scan.index.ColumnIndex;
 import dev.ledgerline.core.scan.index.Leaves;
@@ -113,6 +114,9 @@ final class TermProbe implements Probe {
     }
 
     private RoaringBitmap readParts(RoaringBitmap candidates) {
+        if (run.isRemote() && !section.isPostponed()) {
+            prefetchBlocks(candidates);
+        }
         RoaringBitmap passed = new RoaringBitmap();
         for (int i = 0; i < parts.length && !section.isPostponed(); i++) {
             int number = section.firstPart() + i;
@@ -132,10 +136,29 @@ final class TermProbe implements Probe {
         return passed;
     }
 
-    private void readBlocks(Part part, RoaringBitmap candidates, RoaringBitmap passed) {
-        Verdict[] blocks = part.blockCount() == 1
+    private void prefetchBlocks(RoaringBitmap candidates) {
+        Prefetch prefetch = new Prefetch();
+        for (int i = 0; i < parts.length; i++) {
+            int number = section.firstPart() + i;
+            long first = run.partFirstRow(number);
+            if (parts[i] == Verdict.SOME && candidates.intersects(first, first + run.partRows(number))) {
+                prefetch.addBlocks(run, number, term.filter.streams().bounding(), part -> {
+                    Verdict[] blocks = judgeBlocks(part);
+                    return block -> blocks[block] == Verdict.SOME && Prefetch.holdsAny(part, block, candidates);
+                });
+            }
+        }
+        prefetch.await();
+    }
+
+    private Verdict[] judgeBlocks(Part part) {
+        return part.blockCount() == 1
                 ? new Verdict[] {Verdict.SOME}
                 : section.tools().zones.judge(term.filter, part::bounds, 0, part.blockCount());
+    }
+
+    private void readBlocks(Part part, RoaringBitmap candidates, RoaringBitmap passed) {
+        Verdict[] blocks = judgeBlocks(part);
         int read = 0;
         for (int block = 0; block < blocks.length; block++) {
             long first = part.blockFirstRow(block);

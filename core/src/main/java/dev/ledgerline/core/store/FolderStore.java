@@ -65,6 +65,13 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public void fetchAll(List<Range> ranges) {
+        parent.fetchAll(ranges.stream()
+                .map(range -> new Range(prefix + range.name(), range.offset(), range.length()))
+                .toList());
+    }
+
+    @Override
     public long size(String name) {
         return parent.size(prefix + name);
     }

@@ -14,6 +14,9 @@ public interface Store {
     /** An object that is read whole and is larger than this counts as damaged. */
     int LARGEST_WHOLE_READ_BYTES = 64 << 20;
 
+    /** Some bytes of an object. */
+    record Range(String name, long offset, long length) {}
+
     /**
      * Creates an object if none has the name: atomically, and durably on return. The buffers are left unchanged.
      *
@@ -47,6 +50,12 @@ public interface Store {
 
     /** Like {@link #readAhead}, but on the caller's thread, so that it is neither dropped nor in a reader's way. */
     default void fetch(String name, long offset, long length) {}
+
+    /**
+     * Has a remote store fetch these ranges side by side, and waits. It may leave some out, and reports no failure: the
+     * read that follows asks again.
+     */
+    default void fetchAll(List<Range> ranges) {}
 
     /** An object's length, or -1 if there is none. Never answered from a cache. */
     long size(String name);

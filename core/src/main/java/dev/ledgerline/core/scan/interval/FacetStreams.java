@@ -6,6 +6,7 @@ import dev.ledgerline.core.condition.Facet.Aspect;
 import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.Part;
 import dev.ledgerline.core.run.StreamId;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,12 @@ public final class FacetStreams {
 
     /** Says that the facet is about to be read in all of a part. */
     public void prefetch(Part part) {
-        Stream.of(low, high).filter(Objects::nonNull).distinct().forEach(part::prefetch);
+        bounding().forEach(part::prefetch);
+    }
+
+    /** The streams that hold the intervals' ends. */
+    public List<StreamId> bounding() {
+        return Stream.of(low, high).filter(Objects::nonNull).distinct().toList();
     }
 
     public boolean hasByteKeys() {

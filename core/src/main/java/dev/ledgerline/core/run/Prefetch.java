@@ -1,0 +1,119 @@
+package dev.ledgerline.core.run;
+
+import dev.ledgerline.core.store.Store;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Gathers what is about to be read from many parts, and has a remote store fetch it in three rounds: footers, then the
+ * indexes that they name, then pages and blocks. Reading alone would wait for those three in each part in turn. Runs in
+ * other stores are ignored. For one thread, and one use.
+ */
+public final class Prefetch {
+    /** What is wanted of a part, as functions that visit ranges once the footer, and then the indexes, are at hand. */
+    private record Need(
+            Run run,
+            int part,
+            BiConsumer<Part, Extents.Stretches> indexes,
+            BiConsumer<Part, Extents.Stretches> contents) {}
+
+    private final List<Need> needs = new ArrayList<>();
+
+    /** The entries of these rows, and all their statistics if asked. */
+    public void addRows(Run run, RoaringBitmap rows, boolean withStats) {
+        if (!run.isRemote()) {
+            return;
+        }
+        for (long row = rows.nextValue(0); row >= 0; ) {
+            int number = run.partOf((int) row);
+            needs.add(new Need(run, number, Prefetch::visitEntryIndexes, (part, out) -> visitPages(part, rows, out)));
+            if (withStats) {
+                addBlocks(run, number, run.streams(), part -> block -> holdsAny(part, block, rows));
+            }
+            row = rows.nextValue(run.partFirstRow(number) + run.partRows(number));
+        }
+    }
+
+    /** @param chooser says which blocks of the part are wanted, and may look at those streams' bounds to decide */
+    public void addBlocks(Run run, int number, List<StreamId> streams, Function<Part, IntPredicate> chooser) {
+        if (run.isRemote()) {
+            needs.add(new Need(
+                    run,
+                    number,
+                    (part, out) -> streams.forEach(stream -> visitIndex(part, part.footer.sectionOf(stream), out)),
+                    (part, out) -> visitBlocks(part, streams, chooser.apply(part), out)));
+        }
+    }
+
+    /** Returns when the store has it all at hand. */
+    public void await() {
+        if (needs.isEmpty()) {
+            return;
+        }
+        round((need, out) -> {
+            if (need.run.object(need.part).kept(RunObject.FOOTER) == null) {
+                need.run.visitFooter(need.part, out);
+            }
+        });
+        round((need, out) -> need.indexes.accept(need.run.part(need.part), out));
+        round((need, out) -> need.contents.accept(need.run.part(need.part), out));
+    }
+
+    private void round(BiConsumer<Need, Extents.Stretches> step) {
+        Map<Store, List<Store.Range>> ranges = new IdentityHashMap<>();
+        for (Need need : needs) {
+            RunObject object = need.run.object(need.part);
+            Store store = Objects.requireNonNull(object.remoteStore());
+            step.accept(need, (offset, length) -> ranges.computeIfAbsent(store, unused -> new ArrayList<>())
+                    .add(new Store.Range(object.name(), offset, length)));
+        }
+        ranges.forEach(Store::fetchAll);
+    }
+
+    private static void visitEntryIndexes(Part part, Extents.Stretches out) {
+        visitIndex(part, PartSections.PAGE_INDEX, out);
+        visitIndex(part, PartSections.PARTITION_DICTIONARY, out);
+    }
+
+    private static void visitIndex(Part part, int section, Extents.Stretches out) {
+        if (section >= 0 && part.object.kept(section) == null) {
+            part.footer.sections().visit(section, out);
+        }
+    }
+
+    /** In each segment, the stretch from the first wanted page to the last. */
+    private static void visitPages(Part part, RoaringBitmap rows, Extents.Stretches out) {
+        PageIndex pages = part.pageIndex();
+        for (long row = rows.nextValue(part.firstRow()); row >= 0 && part.contains((int) row); ) {
+            int first = ((int) row - part.firstRow()) / Layout.PAGE_ROWS;
+            int segment = first / Layout.SEGMENT_PAGES;
+            int endRow = part.segmentFirstRow(segment) + part.segmentRows(segment);
+            int last = ((int) rows.previousValue(endRow - 1) - part.firstRow()) / Layout.PAGE_ROWS;
+            out.accept(pages.offset(first), pages.offset(last) + pages.length(last) - pages.offset(first));
+            row = rows.nextValue(endRow);
+        }
+    }
+
+    private static void visitBlocks(Part part, List<StreamId> streams, IntPredicate wanted, Extents.Stretches out) {
+        for (StreamId stream : streams) {
+            for (int block = 0; block < part.blockCount(); block++) {
+                if (wanted.test(block)) {
+                    part.visitBlock(stream, block, out);
+                }
+            }
+        }
+    }
+
+    /** Whether any of the rows lies in the block. */
+    public static boolean holdsAny(Part part, int block, RoaringBitmap rows) {
+        long first = part.blockFirstRow(block);
+        return rows.intersects(first, first + part.blockRows(block));
+    }
+}
