@@ -24,7 +24,7 @@
     <dependency>
       <groupId>org.apache.parquet</groupId>
       <artifactId>parquet-hadoop</artifactId>
-      <version>1.16.0</version>
+      <version>${parquet.version}</version>
     </dependency>
     <dependency>
       <groupId>io.airlift</groupId>

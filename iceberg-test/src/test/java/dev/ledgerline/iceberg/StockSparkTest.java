@@ -27,9 +27,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.spark.Spark3Util;
+import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.Metadata;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -228,6 +233,59 @@ class StockSparkTest {
         assertThatThrownBy(() -> fromSpark("SELECT tags FROM imported")).hasStackTraceContaining("is not in the store");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            swapped | a=2 b=1     | ('a' has 2 there, and 1 here)
+            unknown | a=11 b=12   | ('a' has 11 there, and 1 here)
+            partial | a=1 b       | ('b' has none there, and 2 here)
+            taken   | a=1 other=2 | ('other' has 2 there, which is another column's here)
+            capital | a B         | spells the column 'b' as 'B'
+            """)
+    void aFileThatIcebergWouldMisreadIsRefusedByName(String table, String columns, String reason) throws IOException {
+        append(table, parquet("SELECT 1L AS a, 2L AS b"));
+        Path file = commitDirectly(table, columns);
+
+        assertThatThrownBy(() -> fromSpark("SELECT * FROM " + table))
+                .hasStackTraceContaining(file.toString())
+                .hasStackTraceContaining(reason);
+        assertThat(fromSpark("SELECT * FROM " + table + " VERSION AS OF 1")).containsExactly("[1, 2]");
+    }
+
+    @Test
+    void theRemedyThatTheRefusalNamesWorks() throws IOException {
+        append("cured", parquet("SELECT 1L AS a, 2L AS b"));
+        Path file = commitDirectly("cured", "a=2 b=1");
+
+        append("cured", file);
+        client.table("cured")
+                .commit(Actions.of(List.of(), List.of(file.getFileName().toString())));
+
+        assertThat(same("SELECT * FROM cured")).containsExactly("[1, 2]", "[10, 20]");
+    }
+
+    @Test
+    void idsThatAgreeWithTheTableAreReadUntilANewColumnClaimsOne() throws IOException {
+        append("agreeing", parquet("SELECT 1L AS a, 2L AS b"));
+        commitDirectly("agreeing", "a=1 b=2 other=3");
+        assertThat(same("SELECT * FROM agreeing")).containsExactly("[1, 2]", "[10, 20]");
+
+        client.table("agreeing").alter(ADD_COLUMN);
+        assertThatThrownBy(() -> fromSpark("SELECT * FROM agreeing")).hasStackTraceContaining("'other' has 3 there");
+    }
+
+    /** That reader ignores the name mapping, and takes a file's columns by position. */
+    @Test
+    void theGenericReaderFindsTheColumnsThatFollowANestedOne() throws Exception {
+        append("generic", parquet("SELECT named_struct('x', 1L) AS box, 2L AS a, 3L AS b"));
+        Table table = Spark3Util.loadIcebergTable(spark, "ledger.default.generic");
+
+        try (var records = IcebergGenerics.read(table).select("a", "b").build()) {
+            assertThat(records)
+                    .map(record -> record.getField("a") + " " + record.getField("b"))
+                    .containsExactly("2 3");
+        }
+    }
+
     @Test
     void aPartitionWhoseValueIsNaNFailsTheQueriesThatReadIt() throws IOException {
         append("by_odd", batch(15, 25), "odd");
@@ -263,6 +321,20 @@ class StockSparkTest {
         assertThatThrownBy(() -> spark.sql("DROP TABLE unpartitioned PURGE")).hasStackTraceContaining("GC is disabled");
         assertThat(same("SELECT id FROM unpartitioned")).hasSize(60);
         assertThat(folder.resolve("a store/unpartitioned/data")).doesNotExist();
+    }
+
+    /** Commits one row of 10, 20 and so on. Each of {@code columns} is a name, or {@code name=id}. */
+    private static Path commitDirectly(String table, String columns) throws IOException {
+        List<Column> values = new ArrayList<>();
+        for (String column : columns.split(" ", -1)) {
+            String[] parts = column.split("=", -1);
+            String metadata = parts.length == 1 ? "{}" : "{\"parquet.field.id\":" + parts[1] + "}";
+            values.add(functions.lit(10L * (values.size() + 1)).as(parts[0], Metadata.fromJson(metadata)));
+        }
+        Path written = parquet(spark.range(1).select(values.toArray(Column[]::new)));
+        Path file = Files.move(written, folder.resolve("a store/" + table + "/direct.parquet"));
+        client.table(table).commit(Actions.of(List.of(DataFile.of("direct.parquet", Files.size(file))), List.of()));
+        return file;
     }
 
     /** A table with some columns of {@code shipments}, named and numbered as Delta's column mapping would. */

@@ -81,7 +81,7 @@ public final class Coordinator implements AutoCloseable {
         routes = Stream.of(
                         Api.routes(ledger, resources.cores(), admission, watch),
                         new PeerRoutes(ledger, admission.peers()).routes(),
-                        new IcebergCatalog(ledger, admission).routes(),
+                        new IcebergCatalog(ledger, resources, admission).routes(),
                         monitor.routes(),
                         Pages.routes())
                 .flatMap(List::stream)

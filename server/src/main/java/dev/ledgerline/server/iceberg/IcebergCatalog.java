@@ -2,6 +2,7 @@ package dev.ledgerline.server.iceberg;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
@@ -28,10 +29,10 @@ public final class IcebergCatalog {
     private final List<Route> routes = new ArrayList<>();
     private final List<String> endpoints = new ArrayList<>();
 
-    public IcebergCatalog(Ledger ledger, Admission lanes) {
+    public IcebergCatalog(Ledger ledger, Resources resources, Admission lanes) {
         this.ledger = ledger;
         this.lanes = lanes;
-        ScanPlanning planning = new ScanPlanning(ledger, lanes);
+        ScanPlanning planning = new ScanPlanning(ledger, resources, lanes);
         String paging = "pageToken&pageSize";
         routes.add(Route.of("icebergConfig", "GET " + ROOT + "/v1/config?warehouse", Role.READ, this::config));
         add("icebergListNamespaces", "GET", NAMESPACES + "?parent&" + paging, this::listNamespaces);

@@ -13,16 +13,16 @@ import java.util.List;
 /**
  * A table's columns in Iceberg's terms.
  *
- * <p>Field ids are handed out depth first. Columns are only ever appended, so a field keeps its id for good, and the
- * number of columns serves as the schema's id. Data files carry no ids and are read by name, except those of a Delta
- * table with column mapping, whose ids are kept.
+ * <p>A column's id is its position, which is what Iceberg's generic reader assumes of a file without ids. Nested fields
+ * are numbered depth first, far above. Columns are only ever appended, so a field keeps its id for good, and the number
+ * of columns serves as the schema's id. The ids of a Delta table with column mapping are kept.
  */
 final class IcebergSchema {
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
     private static final int FIRST_PARTITION_ID = 1000;
 
-    /** Imported files still hold the columns that Delta dropped, under ids that a new field must not take. */
-    private static final int PAST_DROPPED_IDS = 1 << 30;
+    /** Past every position, and past the ids under which imported files still hold columns that Delta dropped. */
+    private static final int MADE_UP_IDS = 1 << 30;
 
     private final TableDefinition table;
     private final ArrayNode nameMapping = JSON.arrayNode();
@@ -32,8 +32,8 @@ final class IcebergSchema {
     IcebergSchema(TableDefinition table) {
         this.table = table;
         int greatestKept = Fields.greatestMappingId(table.schema());
-        this.lastId = greatestKept == 0 ? 0 : Math.max(greatestKept, PAST_DROPPED_IDS);
-        this.columns = fields(table.schema(), nameMapping);
+        this.lastId = Math.max(greatestKept, MADE_UP_IDS);
+        this.columns = fields(table.schema(), nameMapping, greatestKept == 0);
     }
 
     int id() {
@@ -58,8 +58,9 @@ final class IcebergSchema {
         return schema;
     }
 
-    String nameMapping() {
-        return nameMapping.toString();
+    /** Has an entry for each field and each member of a list or map, in the table's order. */
+    JsonNode nameMapping() {
+        return nameMapping;
     }
 
     ObjectNode partitionSpec() {
@@ -79,10 +80,10 @@ final class IcebergSchema {
     }
 
     /** Every field is optional: nothing checks that the writers of data files kept nulls out. */
-    private ArrayNode fields(List<Field> fields, ArrayNode mapping) {
+    private ArrayNode fields(List<Field> fields, ArrayNode mapping, boolean byPosition) {
         ArrayNode converted = JSON.arrayNode();
         for (Field field : fields) {
-            int id = field.mappingId() > 0 ? field.mappingId() : ++lastId;
+            int id = field.mappingId() > 0 ? field.mappingId() : byPosition ? converted.size() + 1 : ++lastId;
             converted
                     .addObject()
                     .put("id", id)
@@ -102,7 +103,7 @@ final class IcebergSchema {
     private ObjectNode nested(DataType type, ArrayNode mapping) {
         ObjectNode node = JSON.objectNode();
         if (type instanceof DataType.Struct struct) {
-            node.put("type", "struct").set("fields", fields(struct.fields(), mapping));
+            node.put("type", "struct").set("fields", fields(struct.fields(), mapping, false));
         } else if (type instanceof DataType.Array array) {
             member(node.put("type", "list").put("element-required", false), "element", array.elementType(), mapping);
         } else if (type instanceof DataType.Map map) {

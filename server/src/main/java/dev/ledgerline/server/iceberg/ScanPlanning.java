@@ -10,8 +10,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.scan.Selection;
 import dev.ledgerline.core.scan.Splits;
+import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
@@ -26,11 +29,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Plans scans for Iceberg clients. A short plan comes at once, and a long one as tokens for its pages. */
-record ScanPlanning(Ledger ledger, Admission lanes) {
+record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
     private static final int FILES_PER_PAGE = 10_000;
 
     /** Bounds the list of tokens. Pages are streamed, so fewer and longer ones cost a coordinator no memory. */
@@ -114,7 +119,7 @@ record ScanPlanning(Ledger ledger, Admission lanes) {
     }
 
     private void send(Exchange exchange, Table table, PlanTask page, String fields) {
-        String location = table.describe(At.newest()).location();
+        TableInfo newest = table.describe(At.newest());
         JsonNode filter = parse(page.filter());
         ListingReply.send(
                 exchange,
@@ -123,11 +128,15 @@ record ScanPlanning(Ledger ledger, Admission lanes) {
                     if (!view.tableId().equals(page.tableId())) {
                         throw LedgerlineException.notFound("The table that this plan was made for has been dropped.");
                     }
-                    TaskFormat format =
-                            new TaskFormat(fields, view.definition(), location, Residual.of(filter, view.definition()));
+                    Condition condition = conditionOf(filter, view);
+                    // Before the reply begins, since one that breaks off could not say why.
+                    Queue<Selection> planned = new ConcurrentLinkedQueue<>();
+                    ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
+                    new FileCheck(resources, newest).requireReadable(planned);
+                    TaskFormat format = new TaskFormat(
+                            fields, view.definition(), newest.location(), Residual.of(filter, view.definition()));
                     reader.accept(new WithoutFirstComma(new ScanSource(
-                            table,
-                            ledger.planner().scan(view.files(), conditionOf(filter, view), page.range(), format))));
+                            table, ledger.planner().scan(view.files(), condition, page.range(), format))));
                     return view;
                 }));
     }

@@ -69,7 +69,7 @@ final class TableMetadata {
         }
         metadata.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
         metadata.putObject("properties")
-                .put("schema.name-mapping.default", schema.nameMapping())
+                .put("schema.name-mapping.default", schema.nameMapping().toString())
                 // A client would otherwise write its data files before it met any refusal.
                 .put("write.format.default", "none, since Ledgerline's Iceberg catalog is read-only")
                 // To Iceberg's cleanup every data file would be an orphan.

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -126,14 +127,18 @@ class IcebergCatalogTest {
     }
 
     @Test
-    void importedFilesAreFoundUnderTheirOwnRoot() {
-        String root = "\"root\":\"/lake/old\",";
+    void importedFilesAreFoundUnderTheirOwnRoot() throws IOException {
+        Path old = folder.resolve("old");
+        String root = "\"root\":\"" + old + "\",";
         served.send("PUT /v1/tables/imported", "{" + root + Served.DEFINITION.substring(1))
                 .expect(201);
         served.commit("/v1/tables/imported", adds(0, 1).replace("\"size\"", root + "\"size\"") + adds(1, 2));
+        assertThatThrownBy(() -> plan(load("imported").newScan())).hasMessageContaining("has no folder " + old);
+
+        Files.createDirectory(old);
         assertThat(plan(load("imported").newScan()))
                 .extracting(task -> task.file().location())
-                .containsExactlyInAnyOrder("/lake/old/" + path(0), folder + "/store/imported/" + path(1));
+                .containsExactlyInAnyOrder(old + "/" + path(0), folder + "/store/imported/" + path(1));
     }
 
     @Test

@@ -1,0 +1,123 @@
+package dev.ledgerline.server.iceberg;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether Iceberg finds the same columns in a file as Ledgerline does. Ledgerline goes by name, in any letter
+ * case. Iceberg goes by field id if the file has even one, and otherwise by exact name; what it does not find is null.
+ * Immutable.
+ */
+final class ColumnLookup {
+    private final Set<Integer> ids = new HashSet<>();
+    private final Expected row;
+
+    /**
+     * A field of the table, or a member of a list or map.
+     *
+     * @param mustBeFound false where a miss does no silent harm: a partition column's value comes with the task, and a
+     *     member that is not found fails the query
+     */
+    private record Expected(
+            int id,
+            String name,
+            DataType type,
+            boolean mustBeFound,
+            Map<String, Expected> fields,
+            List<Expected> members) {}
+
+    ColumnLookup(TableDefinition table, IcebergSchema schema) {
+        DataType type = new DataType.Struct(table.schema());
+        row = new Expected(
+                0, "", type, false, fields(table.schema(), schema.nameMapping(), table.partitionBy()), List.of());
+    }
+
+    /** What Iceberg would get wrong, as the rest of a sentence that starts with the file's name. */
+    Optional<String> misreading(FileColumn file) {
+        IdentityHashMap<FileColumn, Expected> byName = new IdentityHashMap<>();
+        pair(file, row, byName);
+        boolean byId = file.descendants().anyMatch(column -> column.id() != null);
+        return file.descendants()
+                .map(column ->
+                        byId ? misreadById(column, byName.get(column)) : misreadByName(column, byName.get(column)))
+                .filter(Objects::nonNull)
+                .findFirst();
+    }
+
+    private @Nullable String misreadById(FileColumn column, @Nullable Expected expected) {
+        if (expected != null && Objects.equals(column.id(), expected.id)) {
+            return null;
+        }
+        if (expected != null && expected.mustBeFound) {
+            return "has the Parquet field ids of another table ('%s' has %s there, and %d here)"
+                    .formatted(column.name(), column.id() == null ? "none" : column.id(), expected.id);
+        }
+        return ids.contains(column.id())
+                ? "has the Parquet field ids of another table ('%s' has %d there, which is another column's here)"
+                        .formatted(column.name(), column.id())
+                : null;
+    }
+
+    private static @Nullable String misreadByName(FileColumn column, @Nullable Expected expected) {
+        return expected != null && expected.mustBeFound && !column.name().equals(expected.name)
+                ? "spells the column '%s' as '%s'".formatted(expected.name, column.name())
+                : null;
+    }
+
+    private static void pair(FileColumn column, Expected expected, IdentityHashMap<FileColumn, Expected> pairs) {
+        pairs.put(column, expected);
+        if (expected.type instanceof DataType.Struct) {
+            for (FileColumn child : column.children()) {
+                Expected field = expected.fields.get(child.name().toLowerCase(Locale.ROOT));
+                if (field != null) {
+                    pair(child, field, pairs);
+                }
+            }
+            return;
+        }
+        List<FileColumn> members = expected.type instanceof DataType.Array ? column.listMembers() : column.mapMembers();
+        for (int i = 0; i < Math.min(members.size(), expected.members.size()); i++) {
+            pair(members.get(i), expected.members.get(i), pairs);
+        }
+    }
+
+    private Map<String, Expected> fields(List<Field> fields, JsonNode mapping, List<String> partitionBy) {
+        Map<String, Expected> byName = new TreeMap<>();
+        for (int i = 0; i < fields.size(); i++) {
+            Field field = fields.get(i);
+            byName.put(
+                    field.physicalName().toLowerCase(Locale.ROOT),
+                    expected(field.type(), mapping.get(i), !partitionBy.contains(field.name())));
+        }
+        return byName;
+    }
+
+    private Expected expected(DataType type, JsonNode mapping, boolean mustBeFound) {
+        int id = mapping.get("field-id").intValue();
+        ids.add(id);
+        JsonNode inner = mapping.path("fields");
+        List<Expected> members = new ArrayList<>();
+        if (type instanceof DataType.Array array) {
+            members.add(expected(array.elementType(), inner.get(0), false));
+        } else if (type instanceof DataType.Map map) {
+            members.add(expected(map.keyType(), inner.get(0), false));
+            members.add(expected(map.valueType(), inner.get(1), false));
+        }
+        Map<String, Expected> fields =
+                type instanceof DataType.Struct struct ? fields(struct.fields(), inner, List.of()) : Map.of();
+        return new Expected(id, mapping.get("names").get(0).textValue(), type, mustBeFound, fields, members);
+    }
+}

@@ -1,0 +1,144 @@
+package dev.ledgerline.server.iceberg;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.scan.Selection;
+import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Stores;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Refuses a page of a plan that holds a file which Iceberg would silently misread. A commit never opens a data file, so
+ * this is the only place that can know. It reads the footers of planned files alone, which the client is about to open
+ * anyway, and remembers those that passed. For one request.
+ */
+final class FileCheck {
+    /** Half of the threads that wait for the store, so that commits keep the others. */
+    private static final int READERS = 16;
+
+    private static final int BATCH_FILES = 1_024;
+
+    private final Resources resources;
+    private final TableInfo table;
+    private final ColumnLookup columns;
+    private final Store ownFolder;
+    private final List<Planned> batch = new ArrayList<>();
+    private @Nullable Store importedFolder;
+
+    /** Names the rows of a run that have passed. A new column may claim an id or a name that was harmless before. */
+    private record Passed(String tableId, int columns, RunId run) {}
+
+    /** {@code passed} is shared by the files of one selection, and guarded by itself. */
+    private record Planned(Store folder, String path, long size, int row, RoaringBitmap passed) {}
+
+    /** @param table at its newest version, since a client may read any version with the newest columns */
+    FileCheck(Resources resources, TableInfo table) {
+        this.resources = resources;
+        this.table = table;
+        columns = new ColumnLookup(table.definition(), new IcebergSchema(table.definition()));
+        // Opened without the disk cache, which is for metadata.
+        ownFolder = Stores.open(table.location());
+    }
+
+    void requireReadable(Collection<Selection> files) {
+        List<Selection> passed = new ArrayList<>();
+        for (Selection selection : files) {
+            RoaringBitmap unknown = RoaringBitmap.andNot(selection.rows(), knownOf(keyOf(selection)));
+            if (!unknown.isEmpty()) {
+                passed.add(enqueue(selection, unknown));
+            }
+        }
+        readBatch();
+        passed.forEach(this::remember);
+    }
+
+    /** Returns the rows that will have passed once the last batch is read. */
+    private Selection enqueue(Selection selection, RoaringBitmap rows) {
+        RoaringBitmap passed = new RoaringBitmap();
+        for (EntryCursor entry = selection.run().entries(rows); entry.advance(); ) {
+            Store folder = (entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder();
+            batch.add(new Planned(folder, entry.path(), entry.size(), entry.row(), passed));
+            if (batch.size() == BATCH_FILES) {
+                readBatch();
+            }
+        }
+        return new Selection(selection.run(), passed);
+    }
+
+    private void readBatch() {
+        resources.cores().forEachBlocking(Math.min(READERS, batch.size()), reader -> {
+            FileColumn lastGood = null;
+            for (int i = reader; i < batch.size(); i += READERS) {
+                Planned file = batch.get(i);
+                FileColumn schema = FooterSchema.of(file.folder, file.path, file.size);
+                if (schema != null) {
+                    if (!schema.equals(lastGood)) {
+                        requireReadable(file, schema);
+                        lastGood = schema;
+                    }
+                    synchronized (file.passed) {
+                        file.passed.add(file.row);
+                    }
+                }
+            }
+        });
+        batch.clear();
+    }
+
+    private void requireReadable(Planned file, FileColumn schema) {
+        Optional<String> problem = columns.misreading(schema);
+        if (problem.isPresent()) {
+            throw LedgerlineException.badRequest(
+                    ("%s/%s %s, so Iceberg would give wrong values for it. Copy its rows with"
+                                    + " 'ledgerline append' and remove it, or read the table with Ledgerline's Spark connector.")
+                            .formatted(file.folder.location(), file.path, problem.get()));
+        }
+    }
+
+    private Store importedFolder() {
+        if (importedFolder == null) {
+            String root = Objects.requireNonNullElse(table.definition().root(), table.location());
+            Store opened = Stores.open(root);
+            // Its files would all seem absent, and so pass unchecked.
+            if (!opened.isRemote() && !Files.isDirectory(Path.of(root))) {
+                throw LedgerlineException.badRequest(
+                        "The coordinator cannot check the imported files' columns for Iceberg,"
+                                + " since it has no folder " + root + ". Mount that on every coordinator.");
+            }
+            importedFolder = opened;
+        }
+        return importedFolder;
+    }
+
+    /** Of two requests that remember at once one may lose, which only costs a second reading. */
+    private void remember(Selection passed) {
+        Passed key = keyOf(passed);
+        RoaringBitmap rows = RoaringBitmap.or(knownOf(key), passed.rows());
+        rows.runOptimize();
+        resources.cache().put(key, rows, rows.getLongSizeInBytes());
+    }
+
+    private RoaringBitmap knownOf(Passed key) {
+        RoaringBitmap known = resources.cache().peek(key);
+        return known == null ? new RoaringBitmap() : known;
+    }
+
+    private Passed keyOf(Selection selection) {
+        return new Passed(
+                table.id(),
+                table.definition().schema().size(),
+                selection.run().ref().id());
+    }
+}

@@ -1,0 +1,29 @@
+package dev.ledgerline.server.iceberg;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A node of a Parquet file's schema. The root stands for the whole row. */
+record FileColumn(String name, @Nullable Integer id, List<FileColumn> children) {
+    /** Everything below this node, depth first. */
+    Stream<FileColumn> descendants() {
+        return children.stream().flatMap(child -> Stream.concat(Stream.of(child), child.descendants()));
+    }
+
+    /** A list's element. Older writers leave out the level between, which Parquet's rules tell by these signs. */
+    List<FileColumn> listMembers() {
+        if (children.size() != 1) {
+            return List.of();
+        }
+        FileColumn repeated = children.get(0);
+        boolean isElement =
+                repeated.children.size() != 1 || repeated.name.equals("array") || repeated.name.equals(name + "_tuple");
+        return isElement ? children : repeated.children;
+    }
+
+    /** A map's key and value. */
+    List<FileColumn> mapMembers() {
+        return children.size() == 1 ? children.get(0).children : List.of();
+    }
+}

@@ -1,0 +1,88 @@
+package dev.ledgerline.server.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Stores;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FooterSchemaTest {
+    @TempDir
+    private Path folder;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4_000})
+    void theSchemaIsFoundWhateverSizeWasCommitted(int columns) throws IOException {
+        byte[] file = file(columns);
+        for (long size : new long[] {file.length, 0, 20, file.length + 1L, Long.MAX_VALUE}) {
+            FileColumn schema = read(file, size);
+            assertThat(schema.children())
+                    .hasSize(columns)
+                    .last()
+                    .isEqualTo(new FileColumn("c" + columns, columns, List.of()));
+        }
+    }
+
+    @Test
+    void aSchemaThatIsTooLongToCheckIsRefused() throws IOException {
+        byte[] file = file(40_000);
+        assertThatThrownBy(() -> read(file, file.length)).hasMessageContaining("over 256 KiB");
+    }
+
+    @Test
+    void aDamagedFooterIsLeftForTheClientToReport() throws IOException {
+        byte[] whole = file(8);
+        Random random = new Random(1);
+        int unreadable = 0;
+        for (int round = 0; round < 3_000; round++) {
+            byte[] file = whole.clone();
+            int from = random.nextInt(file.length);
+            Arrays.fill(file, from, Math.min(file.length, from + 1 + random.nextInt(5)), (byte) random.nextInt());
+            unreadable += read(file, file.length) == null ? 1 : 0;
+        }
+        assertThat(unreadable).isPositive();
+        assertThat(FooterSchema.of(Stores.open(folder.toString()), "absent", 100))
+                .isNull();
+    }
+
+    private FileColumn read(byte[] file, long statedSize) throws IOException {
+        Files.write(folder.resolve("file"), file);
+        Store store = Stores.open(folder.toString());
+        return FooterSchema.of(store, "file", statedSize);
+    }
+
+    private static byte[] file(int columns) throws IOException {
+        List<SchemaElement> schema = new ArrayList<>(List.of(new SchemaElement("row").setNum_children(columns)));
+        for (int id = 1; id <= columns; id++) {
+            schema.add(new SchemaElement("c" + id).setField_id(id));
+        }
+        ByteArrayOutputStream footer = new ByteArrayOutputStream();
+        Util.writeFileMetaData(new FileMetaData(1, schema, 0, List.of()), footer);
+        byte[] magic = "PAR1".getBytes(StandardCharsets.US_ASCII);
+        return ByteBuffer.allocate(footer.size() + 12)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(magic)
+                .put(footer.toByteArray())
+                .putInt(footer.size())
+                .put(magic)
+                .array();
+    }
+}
