@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 public final class History {
     private static final Logger LOG = LoggerFactory.getLogger(History.class);
 
+    private static final long LEG_TAIL_BYTES = 4 << 20;
+    private static final int LEG_STORED_RUNS = 128;
+
     private final Storage storage;
     private final Log log;
     private final Roots roots;
@@ -96,13 +99,21 @@ public final class History {
         return replayTo(head, version, Set.of());
     }
 
+    /** The newest root of the table of {@code head} at or before {@code slot}, or else its version 0. */
+    public TableState rootAtOrBefore(TableState head, long slot) {
+        TableState root = base(() -> roots.newestFirst().filter(name -> name.slot() <= slot), id -> false);
+        return root.slot() >= head.createdSlot() ? root : replayTo(head, 0, Set.of());
+    }
+
     /**
-     * The state at the version of {@code head} by the commits' paths alone. It starts from the newest root at or before
-     * {@code startSlot}, or else from the log's beginning.
+     * Goes from {@code start} towards {@code head} by the commits' paths alone, and writes nothing. It passes at least one
+     * commit, if there is any, and stops at the end of a slot once it holds enough to be worth folding.
      */
-    public TableState replayByPath(TableState head, long startSlot) {
-        TableState start = base(() -> roots.newestFirst().filter(root -> root.slot() <= startSlot), id -> false);
-        return new Replay(storage, log, Transitions.byPathOnly(storage), start).toVersion(head, head.version());
+    public TableState legByPath(TableState start, TableState head) {
+        Predicate<TableState> isFull = state -> state.version() > start.version()
+                && (state.layout().tailBytes() - start.layout().tailBytes() > LEG_TAIL_BYTES
+                        || state.files().storedRuns() - start.files().storedRuns() > LEG_STORED_RUNS);
+        return new Replay(storage, log, Transitions.byPathOnly(storage), start).unfoldedUntil(head, isFull);
     }
 
     /** Has later reads of older versions avoid {@code id}. Returns false if they do already. */

@@ -10,6 +10,7 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -51,10 +52,24 @@ public final class Replay {
 
     /** Stops at {@code version} of the table of {@code head}, which has that version or a later one. */
     public TableState toVersion(TableState head, long version) {
-        Predicate<TableState> arrived = at -> at.slot() >= head.createdSlot() && at.version() >= version;
+        return readUntil(
+                head,
+                at -> at.slot() >= head.createdSlot() && at.version() >= version,
+                slot -> apply(slot, slot.number() > head.createdSlot() ? version : Long.MAX_VALUE));
+    }
+
+    /** Folds nothing, so the state grows until it is {@code enough} or has the version of {@code head}. */
+    TableState unfoldedUntil(TableState head, Predicate<TableState> enough) {
+        return readUntil(
+                head,
+                enough.or(at -> at.version() >= head.version()),
+                slot -> state = transitions.apply(state, slot, head.version()));
+    }
+
+    private TableState readUntil(TableState head, Predicate<TableState> arrived, Consumer<Slot> step) {
         if (!arrived.test(state)) {
             log.readFrom(state.slot() + 1, head.slot(), slot -> {
-                apply(slot, slot.number() > head.createdSlot() ? version : Long.MAX_VALUE);
+                step.accept(slot);
                 return !arrived.test(state);
             });
         }
@@ -72,7 +87,7 @@ public final class Replay {
         if (state.layout().tailBytes() > MAX_TAIL_BYTES) {
             state = Relayout.foldingTail(storage, state, state.slot()).applyTo(state, storage);
         }
-        if (state.files().runs().size() - state.files().inline().size() > MAX_PRIVATE_RUNS) {
+        if (state.files().storedRuns() > MAX_PRIVATE_RUNS) {
             for (List<LiveRun> inputs : CompactionPolicy.forFiles(state.files(), id -> true)) {
                 Rewrite merged = Rewrite.merging(storage, inputs, state.slot(), Cores.Priority.BULK);
                 state = Relayout.ofFiles(state.slot(), merged).applyTo(state, storage);

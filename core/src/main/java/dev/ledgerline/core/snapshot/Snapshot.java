@@ -47,6 +47,10 @@ public record Snapshot(List<LiveRun> runs) {
         };
     }
 
+    public long storedRuns() {
+        return runs.stream().filter(run -> !run.ref().isInline()).count();
+    }
+
     public List<LiveRun> inline() {
         return runs.stream().filter(run -> run.ref().isInline()).toList();
     }

@@ -6,10 +6,12 @@ import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionDigest;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.DeadRows;
@@ -17,14 +19,17 @@ import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Checks a table's stored objects, and its checkpoint against its log. */
+/** Checks a table's stored objects, and its checkpoints against its log. */
 final class Verifier {
     private static final int ROWS_AT_ONCE = 256;
     private static final int MAX_PROBLEMS = 100;
@@ -98,14 +103,38 @@ final class Verifier {
         }
     }
 
-    /** The state that was served, which came from a checkpoint, against one that came from the commits' paths. */
+    /**
+     * Replays in legs, so that memory is bounded and nothing has to be written. Where a leg ends, it is compared with the
+     * state that a read would get, and that state begins the next leg.
+     */
     private void compareWithReplay(TableState head, long startSlot) {
-        Snapshot served = head.files();
-        Snapshot replayed = table.history().replayByPath(head, startSlot).files();
-        ActionsDigest ofServed = digest(served, replayed);
-        ActionsDigest ofReplayed = digest(replayed, served);
-        if (!ofServed.equals(ofReplayed)) {
-            problems.add("The checkpoint gives " + served.liveFiles() + " files at version " + head.version()
+        History history = table.history();
+        Set<RunId> avoided = new HashSet<>();
+        TableState start = history.rootAtOrBefore(head, startSlot);
+        while (true) {
+            try {
+                TableState replayed = history.legByPath(start, head);
+                boolean isLast = replayed.version() >= head.version();
+                TableState served = isLast ? head : history.replayTo(head, replayed.version(), avoided);
+                compare(served.files(), replayed.files(), served.version());
+                if (isLast) {
+                    return;
+                }
+                start = served;
+            } catch (CorruptException e) {
+                // Damage that reads of older versions find a way around is no problem.
+                RunId id = RunId.ofObject(e.objectName());
+                if (id == null || !avoided.add(id)) {
+                    throw e;
+                }
+                start = history.replayTo(head, start.version(), avoided);
+            }
+        }
+    }
+
+    private void compare(Snapshot served, Snapshot replayed, long version) {
+        if (!digest(served, replayed).equals(digest(replayed, served))) {
+            problems.add("The checkpoint gives " + served.liveFiles() + " files at version " + version
                     + ", and a replay of the log " + replayed.liveFiles() + " that are not all the same.");
         }
     }
