@@ -107,10 +107,7 @@ public final class Ledger implements AutoCloseable {
     public Optional<Lease> lease() {
         List<Table> open = new ArrayList<>(tables.values());
         Collections.rotate(open, leaseTurn.incrementAndGet());
-        return open.stream()
-                .map(table -> table.merges().lease().or(table::leaseCompaction))
-                .flatMap(Optional::stream)
-                .findFirst();
+        return open.stream().map(Table::lease).flatMap(Optional::stream).findFirst();
     }
 
     /** What this process last knew of each table. Reads nothing. */

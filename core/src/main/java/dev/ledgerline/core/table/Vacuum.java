@@ -51,10 +51,6 @@ public final class Vacuum {
         return new Pass(dryRun, deleted).run();
     }
 
-    Store dataFiles() {
-        return dataFiles;
-    }
-
     private final class Pass {
         private final boolean dryRun;
         private final Consumer<String> deleted;

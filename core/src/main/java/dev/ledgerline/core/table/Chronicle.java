@@ -1,0 +1,65 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.state.TableState;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Reads a table's past commits out of its log. Thread-safe. */
+final class Chronicle {
+    private static final long COMMITS_AT_ONCE_BYTES = 1 << 20;
+    private static final long VIEW_BYTES = 1024;
+
+    private final TableLog table;
+
+    Chronicle(TableLog table) {
+        this.table = table;
+    }
+
+    CommitView creation(TableState head) {
+        table.versions().requireRetained(head, 0);
+        return new CommitView(head.id(), creationInfo(head), head.definition(), List.of(), List.of());
+    }
+
+    List<CommitView> commits(TableState head, long first, long last) {
+        table.versions().requireRetained(head, first);
+        List<CommitView> found = new ArrayList<>();
+        AtomicLong bytes = new AtomicLong();
+        table.versions().forEachWhile(head, first - 1, Math.min(last, head.version()), commit -> {
+            Change change = commit.change();
+            found.add(new CommitView(
+                    head.id(), commit.info(), head.definition(), open(change.adds()), open(change.removes())));
+            return bytes.addAndGet(VIEW_BYTES + commit.inlineBytes()) < COMMITS_AT_ONCE_BYTES;
+        });
+        return found;
+    }
+
+    List<CommitInfo> history(TableState head, long beforeVersion, int limit) {
+        long last = Math.min(head.version(), Math.max(0, beforeVersion) - 1);
+        long first = Math.max(table.versions().oldestRetained(head), last - limit + 1);
+        Deque<CommitInfo> commits = new ArrayDeque<>();
+        if (first == 0 && last >= 0) {
+            commits.push(creationInfo(head));
+        }
+        table.versions().forEach(head, Math.max(0, first - 1), last, commit -> commits.push(commit.info()));
+        return List.copyOf(commits);
+    }
+
+    private CommitInfo creationInfo(TableState head) {
+        Instant time =
+                Instant.ofEpochMilli(table.log().require(head.createdSlot()).timeMillis());
+        return new CommitInfo(0, time, "create", null, 0, 0, false);
+    }
+
+    private List<Run> open(List<RunRef> refs) {
+        return refs.stream().map(table.storage().runs()::open).toList();
+    }
+}

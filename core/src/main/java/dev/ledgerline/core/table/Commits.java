@@ -1,0 +1,117 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.commit.CommitRequest;
+import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.commit.Restore;
+import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.state.TableState;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Puts together the requests that make a version, and sends them to the sequencer. Thread-safe. */
+final class Commits {
+    /** Background work pauses for commits up to this size. */
+    private static final int URGENT_ACTIONS = 256;
+    /** These mean that nothing was written, and may come from an old definition. */
+    private static final Set<ErrorCode> REFUSALS =
+            Set.of(ErrorCode.BAD_REQUEST, ErrorCode.NOT_FOUND, ErrorCode.CONFLICT);
+
+    private final TableLog table;
+    private final Storage storage;
+    private final Planner planner;
+    private final Router router;
+
+    Commits(TableLog table, Planner planner, Router router) {
+        this.table = table;
+        this.storage = table.storage();
+        this.planner = planner;
+        this.router = router;
+    }
+
+    ChangeBuilder newChange(TableState state) {
+        return new ChangeBuilder(state.definition(), storage.runs(), state.slot(), storage.resources());
+    }
+
+    long commit(Change change, CommitOptions options) {
+        TableState known = table.head().peek();
+        TableState state = known.exists() ? known : table.current();
+        return send(state, CommitRequest.of(state.id(), change, options, storage.platform()));
+    }
+
+    /** The lines are read by the columns that this process knows of, and again if the sequencer knows better. */
+    long commitLines(byte[] lines, int length, CommitOptions options) {
+        TableState known = table.head().peek();
+        if (!known.exists()) {
+            return commit(read(table.current(), lines, length), options);
+        }
+        try {
+            CommitRequest request =
+                    CommitRequest.of(known.id(), read(known, lines, length), options, storage.platform());
+            return send(known, request.readByColumns(known.definition().schema().size()));
+        } catch (LedgerlineException e) {
+            if (!REFUSALS.contains(e.code())) {
+                throw e;
+            }
+            TableState newest = table.current();
+            if (Objects.equals(newest.identity(), known.identity())) {
+                throw e;
+            }
+            return commit(read(newest, lines, length), options);
+        }
+    }
+
+    private Change read(TableState state, byte[] lines, int length) {
+        try (ChangeBuilder builder = newChange(state)) {
+            builder.feed(lines, 0, length);
+            return builder.finish();
+        }
+    }
+
+    private long send(TableState state, CommitRequest commit) {
+        Change change = commit.change();
+        Indexing.ahead(storage, planner, state, change);
+        Request request = new Request.Commit(commit);
+        if (change.addCount() + change.removeCount() > URGENT_ACTIONS) {
+            return router.send(request);
+        }
+        try (Cores.Urgent unused = storage.resources().cores().urgent()) {
+            return router.send(request);
+        }
+    }
+
+    long adopt(Change change, CommitOptions options) {
+        CommitRequest request = CommitRequest.of(table.current().id(), change, options, storage.platform());
+        return router.send(new Request.Commit(request.importing()));
+    }
+
+    long alter(TableChange change, CommitOptions options) {
+        if (change.addColumns().isEmpty() && change.retention() == null) {
+            throw LedgerlineException.badRequest("Give columns to add, a retention, or both.");
+        }
+        CommitRequest request = CommitRequest.of(table.current().id(), Change.EMPTY, options, storage.platform());
+        return router.send(new Request.Commit(request.altering(change)));
+    }
+
+    long restore(TableState head, long version, CommitOptions options) {
+        CommitRequest request =
+                CommitRequest.of(head.id(), Change.EMPTY, options.withReadVersion(head.version()), storage.platform());
+        // A repeat gets its answer even if the version has expired since.
+        Receipt earlier = new KeySearch(storage, request.key()).findIn(head.layout());
+        if (earlier != null) {
+            return request.restoring(version, List.of(), List.of()).versionFrom(earlier);
+        }
+        table.versions().requireRetained(head, version);
+        return router.send(new Request.Commit(Restore.plan(table, head, version, request)));
+    }
+}
