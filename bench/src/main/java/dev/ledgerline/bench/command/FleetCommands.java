@@ -1,5 +1,6 @@
 package dev.ledgerline.bench.command;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.bench.Lines;
 import dev.ledgerline.bench.history.History;
 import dev.ledgerline.bench.history.Report;
@@ -12,6 +13,7 @@ import dev.ledgerline.bench.rig.Workspace;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.CoordinatorOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -111,14 +113,23 @@ final class FleetCommands {
         @Option(names = "--latency-csv", paramLabel = "FILE", description = "Where to write latency over time.")
         private @Nullable Path timeline;
 
+        @Option(
+                names = "--clock-skew",
+                paramLabel = "MILLISECONDS",
+                description = "The most by which the shards' clocks differed (default: ${DEFAULT-VALUE}).")
+        private long clockSkewMillis = 1_000;
+
         @Override
         public Integer call() {
+            if (clockSkewMillis < 0) {
+                throw LedgerlineException.badRequest("--clock-skew must not be negative.");
+            }
             Report report = new Report(History.read(histories));
             report.printFigures(out());
             if (timeline != null) {
                 Lines.toFile(timeline, report::printTimeline);
             }
-            return exitCode(report.printVerdict(out()));
+            return exitCode(report.printVerdict(out(), Duration.ofMillis(clockSkewMillis)));
         }
     }
 }

@@ -85,14 +85,12 @@ public final class Checker {
     }
 
     private static boolean isInOrder(Observation seen) {
-        return switch (seen.type()) {
-            case OLDER_VERSION, MERGE_TASK -> seen.version() == seen.floor();
-            case COMMIT, MERGE_COMMIT -> seen.version() > seen.floor();
-            default -> seen.version() >= seen.floor();
-        };
+        return seen.type().namesItsVersion()
+                ? seen.version() == seen.floor()
+                : seen.type().mayFollow(seen.floor(), seen.version());
     }
 
-    private static String describe(Observation seen) {
+    static String describe(Observation seen) {
         Query query = seen.query();
         return String.format(
                 "The %s due at %.3f s (%s)",

@@ -5,10 +5,13 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The figures of a history. Requests that were due during the warm-up are checked, but not counted. */
 public final class Report {
@@ -64,6 +67,7 @@ public final class Report {
         printLargePlans(out, RequestClass.WHOLE_DAY);
         if (!succeeded(RequestClass.COMMIT).isEmpty()) {
             print(out, "Commits acknowledged: %,.0f a second", commitsPerSecond());
+            printLongestPause(out);
         }
         if (Double.isInfinite(load.smallPlanRate())) {
             long plans = measured.keySet().stream()
@@ -89,7 +93,17 @@ public final class Report {
 
     /** Checks every answer, prints the verdict, and returns whether all is well. */
     public boolean printVerdict(PrintWriter out) {
-        List<String> problems = Checker.problems(history);
+        return printVerdict(out, Checker.problems(history));
+    }
+
+    /** The same for a history of several load generators, whose clocks differ by {@code clockSkew} at most. */
+    public boolean printVerdict(PrintWriter out, Duration clockSkew) {
+        List<String> problems = new ArrayList<>(RealTime.problems(history, clockSkew));
+        problems.addAll(Checker.problems(history));
+        return printVerdict(out, problems);
+    }
+
+    private boolean printVerdict(PrintWriter out, List<String> problems) {
         if (problems.isEmpty()) {
             print(out, "All %,d answers are right.", history.observations().size());
         } else {
@@ -136,6 +150,22 @@ public final class Report {
                 .max(Comparator.comparingDouble(Map.Entry::getValue))
                 .ifPresent(worst ->
                         print(out, "Small plans, worst class (%s), p99: %.1f ms", worst.getKey(), worst.getValue()));
+    }
+
+    /** Under a steady load, this is the outage that a takeover causes. */
+    private void printLongestPause(PrintWriter out) {
+        long[] ends = succeeded(RequestClass.COMMIT).stream()
+                .mapToLong(Observation::endMicros)
+                .sorted()
+                .toArray();
+        IntStream.range(1, ends.length)
+                .boxed()
+                .max(Comparator.comparingLong(next -> ends[next] - ends[next - 1]))
+                .ifPresent(next -> print(
+                        out,
+                        "Longest pause between acknowledgements: %.2f s, from second %.1f",
+                        (ends[next] - ends[next - 1]) / 1e6,
+                        ends[next - 1] / 1e6));
     }
 
     private void printLargePlans(PrintWriter out, RequestClass type) {

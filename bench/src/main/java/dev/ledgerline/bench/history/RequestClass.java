@@ -27,6 +27,15 @@ public enum RequestClass {
         return this == COMMIT || this == MERGE_COMMIT;
     }
 
+    boolean namesItsVersion() {
+        return this == OLDER_VERSION || this == MERGE_TASK;
+    }
+
+    /** Whether a request for the newest version may get {@code version} once {@code known} has been seen. */
+    boolean mayFollow(long known, long version) {
+        return isWrite() ? version > known : version >= known;
+    }
+
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT).replace('_', ' ');

@@ -9,6 +9,8 @@ import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.bench.model.Shipments;
 import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.model.Windows;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -77,6 +79,42 @@ class CheckerTest {
                 .contains("Nobody");
     }
 
+    @Test
+    void anAnswerOlderThanAnotherClientsIsCaughtUnlessTheClocksCanExplainIt() {
+        History history = history(
+                timed(RequestClass.COMMIT, 0, 100, base + 1),
+                timed(RequestClass.NEEDLE, 90, 400, base),
+                timed(RequestClass.OLDER_VERSION, 300, 310, base),
+                timed(RequestClass.MINUTES, 200, 210, base));
+
+        assertThat(RealTime.problems(history, Duration.ofMillis(50)))
+                .singleElement()
+                .asString()
+                .contains("minutes", "another client had seen " + (base + 1));
+        assertThat(RealTime.problems(history, Duration.ofMillis(150))).isEmpty();
+    }
+
+    @Test
+    void theReportNamesTheLongestPauseBetweenAcknowledgements() {
+        StringWriter text = new StringWriter();
+        new Report(history(
+                        timed(RequestClass.COMMIT, 0, 1_000, base + 1),
+                        timed(RequestClass.COMMIT, 0, 3_600, base + 3),
+                        timed(RequestClass.COMMIT, 0, 1_200, base + 2)))
+                .printFigures(new PrintWriter(text));
+
+        assertThat(text.toString()).contains("acknowledgements: 2.40 s, from second 1.2");
+    }
+
+    private Observation timed(RequestClass type, long dueMillis, long endMillis, long version) {
+        return new Observation(
+                type, 0, null, dueMillis * 1_000, (endMillis - dueMillis) * 1_000, 0, base, version, null, 0, null);
+    }
+
+    private History history(Observation... observations) {
+        return new History(new History.Header(SPEC, LOAD, base), List.of(observations));
+    }
+
     private Set<Long> filesAfter(long... commits) {
         Set<Long> files = new TreeSet<>();
         LongStream.range(0, SPEC.rows()).filter(file -> !table.isDeadRow(file)).forEach(files::add);
@@ -98,6 +136,6 @@ class CheckerTest {
     }
 
     private List<String> problems(Observation... observations) {
-        return Checker.problems(new History(new History.Header(SPEC, LOAD, base), List.of(observations)));
+        return Checker.problems(history(observations));
     }
 }
