@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
             PartCommands.LargePlans.class,
             PartCommands.StartUp.class,
             PartCommands.Checkpoint.class,
+            PartCommands.EveryRoute.class,
             RemovalsCommand.class,
             RowsCommand.class,
             GrowCommand.class,

@@ -2,8 +2,10 @@ package dev.ledgerline.bench.command;
 
 import dev.ledgerline.bench.parts.Checkpoints;
 import dev.ledgerline.bench.parts.Plans;
+import dev.ledgerline.bench.parts.Routes;
 import dev.ledgerline.bench.rig.ClusterSettings;
 import dev.ledgerline.bench.rig.Workspace;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -32,6 +34,25 @@ final class PartCommands {
         @Override
         int run(Workspace workspace, ClusterSettings settings) {
             return print(Plans.afterStart(workspace, settings));
+        }
+    }
+
+    @Command(name = "routes", description = "Each route and command, on an idle coordinator.")
+    static final class EveryRoute extends LocalBenchmark {
+        @Option(names = "--only", paramLabel = "REGEX", description = "Take only the steps that hold a match.")
+        private Pattern only = Pattern.compile("");
+
+        @Option(names = "--skip", paramLabel = "REGEX", description = "Leave out the steps that hold a match.")
+        private Pattern skip = Pattern.compile("^$");
+
+        @Override
+        int run(Workspace workspace, ClusterSettings settings) {
+            Routes.measure(
+                    workspace,
+                    settings,
+                    only.asPredicate().and(skip.asPredicate().negate()),
+                    out());
+            return 0;
         }
     }
 

@@ -32,6 +32,14 @@ class BenchCommandTest {
     }
 
     @Test
+    void everyRouteOfTheTourIsServed() {
+        String report = product.output(
+                "bench", "routes", "--files=10k", "--skip=ledgerline (?!describe)", "--scratch=" + folder);
+
+        assertThat(report).contains("POST T/verify", "ledgerline describe", "peak RSS");
+    }
+
+    @Test
     void theJobReportsOnACopyAndLeavesTheTableAndTheScratchDirectoryAsTheyWere() throws IOException {
         product.output("synth", "shipments", "--store", product.store(), "--files", "20k");
         List<Path> before = files(Path.of(product.store()));
