@@ -1,5 +1,6 @@
 package dev.ledgerline.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.ledgerline.core.store.CorruptException;
@@ -24,6 +25,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A whole bucket as a store: an object's name is its key. */
 final class S3Store implements Store {
+    private static final int LONGEST_KEY_BYTES = 1024;
+
     private static final long USUAL_WHOLE_READ_BYTES = 64 << 10;
 
     private final Bucket bucket;
@@ -163,8 +166,12 @@ final class S3Store implements Store {
     public void delete(List<String> names) {
         List<String> batch = new ArrayList<>();
         for (String name : names) {
+            if (Names.checked(name).getBytes(UTF_8).length > LONGEST_KEY_BYTES) {
+                // There can be no such object, and S3 would refuse the whole batch.
+                continue;
+            }
             // A batch is XML, which cannot carry control characters.
-            if (Names.checked(name).chars().anyMatch(unit -> Character.isISOControl(unit) || unit >= 0xFFFE)) {
+            if (name.chars().anyMatch(unit -> Character.isISOControl(unit) || unit >= 0xFFFE)) {
                 bucket.delete(name);
             } else {
                 batch.add(name);

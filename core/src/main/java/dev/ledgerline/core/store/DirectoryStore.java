@@ -1,5 +1,6 @@
 package dev.ledgerline.core.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -14,10 +15,13 @@ import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A store in a directory, local or shared. Each object is a file, published by a hard link (see {@link PendingFile}). */
 final class DirectoryStore implements Store {
+    private static final int LONGEST_STEP_BYTES = 255;
+
     private final Folders folders;
     private final Path base;
 
@@ -178,9 +182,9 @@ final class DirectoryStore implements Store {
         }
     }
 
-    /** A name is also absent when a step on its way is a file, for which the JDK has no exception of its own. */
+    /** A name is also absent when a step on its way is a file, or too long. The JDK has no exception for either. */
     private void requireAbsent(String action, Path path, IOException failure) {
-        if (failure instanceof NoSuchFileException) {
+        if (failure instanceof NoSuchFileException || hasOverlongStep(path)) {
             return;
         }
         for (Path above = path.getParent(); above != null && !above.equals(folders.root()); above = above.getParent()) {
@@ -189,6 +193,11 @@ final class DirectoryStore implements Store {
             }
         }
         throw StoreException.failed(action, path.toString(), failure);
+    }
+
+    private static boolean hasOverlongStep(Path path) {
+        return StreamSupport.stream(path.spliterator(), false)
+                .anyMatch(step -> step.toString().getBytes(UTF_8).length > LONGEST_STEP_BYTES);
     }
 
     private Path path(String name) {

@@ -13,18 +13,26 @@ public final class Names {
 
     private Names() {}
 
-    /** Returns {@code name} if it is relative and no step could lead out of the store's root. */
-    public static String checked(String name) {
+    /** Whether {@code name} is relative, and no step could lead out of the store's root. */
+    public static boolean isValid(String name) {
         for (String step : name.split("/", -1)) {
             if (step.isEmpty()
                     || step.equals(".")
                     || step.equals("..")
                     || step.indexOf('\0') >= 0
                     || step.startsWith(TEMPORARY)) {
-                throw LedgerlineException.badRequest(
-                        "'%s' cannot name a stored object. Use a relative name without an empty, '.', '..' or '%s' step."
-                                .formatted(name, TEMPORARY));
+                return false;
             }
+        }
+        return true;
+    }
+
+    /** Returns {@code name} if it {@linkplain #isValid is valid}. */
+    public static String checked(String name) {
+        if (!isValid(name)) {
+            throw LedgerlineException.badRequest(
+                    "'%s' cannot name a stored object. Use a relative name without an empty, '.', '..' or '%s' step."
+                            .formatted(name, TEMPORARY));
         }
         return name;
     }

@@ -15,6 +15,7 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.vacuum.DeadFiles;
 import java.util.ArrayList;
@@ -155,7 +156,9 @@ public final class Vacuum {
 
         private void flush(List<String> paths) {
             if (!dryRun) {
-                dataFiles.delete(List.copyOf(paths));
+                // A commit may name a file that no store can hold. Failing on it would stop every later vacuum at this
+                // claim.
+                dataFiles.delete(paths.stream().filter(Names::isValid).toList());
             }
             paths.forEach(deleted);
             files += paths.size();

@@ -166,6 +166,15 @@ public abstract class StoreContract {
     }
 
     @Test
+    void aNameTooLongForTheStoreIsAsAbsentAsAnyToADelete() {
+        store.create("a/b", text("12345"));
+
+        store.delete(List.of("a/" + "x".repeat(1100), "a/" + "x".repeat(1100) + "/c", "a/b"));
+
+        assertThat(store.read("a/b")).isNull();
+    }
+
+    @Test
     void listingPagesThroughAllDepthsInUtf8Order() {
         List<String> names = List.of("a-1", "a.1", "a/1", "a/b/1", "a/b/2", "a/c", "a0", "b/1");
         names.forEach(name -> store.create(name, text(name)));

@@ -117,4 +117,20 @@ class RetentionTest {
                     .isZero();
         }
     }
+
+    @Test
+    void aPathThatNoStoreCanHoldDoesNotStopVacuum() {
+        try (TableFixture fixture = new TableFixture(3, SHORT)) {
+            fixture.store.create("t/real", ByteBuffer.allocate(1));
+            for (String path : List.of(".ledgerline-tmp-1", "real")) {
+                fixture.commit(Model.Edit.add(path, 1));
+                fixture.commit(Model.Edit.remove(path));
+            }
+            fixture.clock.advance(Duration.ofMinutes(31));
+
+            fixture.table().vacuum().run(false, path -> {});
+
+            assertThat(fixture.store.read("t/real")).isNull();
+        }
+    }
 }
