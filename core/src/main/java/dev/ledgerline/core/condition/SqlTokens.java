@@ -8,6 +8,7 @@ import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_NOT;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.OPENING_BRACKET;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_CHAR_LITERAL;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_DOUBLE;
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_IDENTIFIER;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_LONG;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_QUOTED_IDENTIFIER;
 
@@ -19,12 +20,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
+import java.util.regex.Pattern;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.Token;
 
 /**
  * A pass over JSqlParser's tokens before its grammar sees them. The grammar recurses, and tries dozens of productions
- * for each value; so this pass enforces the limits, and takes the plain values out of {@code IN} lists.
+ * for each value; so this pass enforces the limits, and takes the plain values out of {@code IN} lists. It also marks
+ * the keywords that stand for columns.
  */
 final class SqlTokens {
     // JSqlParser reads \'' as the end of a string and splits quoted names at dots. Unpaired surrogates stand in for
@@ -34,6 +37,15 @@ final class SqlTokens {
 
     /** These open constructs that no condition needs, and that nest without parentheses. */
     private static final Set<String> REFUSED = Set.of("case", "select", "[", "{", "?", ";");
+
+    /** A word between one of the first and one of the second can only be a column's name. The empty string is an end. */
+    private static final Set<String> BEFORE_NAME =
+            Set.of("", "(", ".", "and", "or", "not", "=", "<>", "!=", "<", "<=", ">", ">=");
+
+    private static final Set<String> AFTER_NAME = Set.of(
+            "", ")", ".", "and", "or", "not", "in", "is", "between", "like", "=", "<>", "!=", "<", "<=", ">", ">=");
+    private static final Set<String> NEVER_NAMES = Set.of("and", "or", "not", "null", "true", "false");
+    private static final Pattern WORD = Pattern.compile("[a-z_]+");
 
     private final CCJSqlParser parser;
     private final Queue<List<Literal>> takenValues = new ArrayDeque<>();
@@ -74,7 +86,13 @@ final class SqlTokens {
         int depth = 0;
         int negations = 0;
         int count = 0;
+        String previous = "";
         for (Token token = parser.getToken(1); token.kind != EOF; token = after(token)) {
+            String text = textOf(token);
+            if (isName(previous, text, token)) {
+                token.kind = S_IDENTIFIER;
+            }
+            previous = text;
             depth += token.kind == OPENING_BRACKET ? 1 : token.kind == CLOSING_BRACKET ? -1 : 0;
             negations = token.kind == K_NOT ? negations + 1 : 0;
             requireAtMost(Condition.MAX_DEPTH, depth + negations, "levels of parentheses and NOT");
@@ -83,10 +101,23 @@ final class SqlTokens {
                 takenValues.add(takeValues(token.next));
             } else if (token.kind == S_QUOTED_IDENTIFIER) {
                 token.image = token.image.replace('.', DOT_STAND_IN);
-            } else if (REFUSED.contains(token.image.toLowerCase(Locale.ROOT))) {
+            } else if (token.kind != S_IDENTIFIER && REFUSED.contains(text)) {
                 throw SqlReader.unsupported(token.image);
             }
         }
+    }
+
+    /** JSqlParser reserves the keywords of many dialects, among them common names such as {@code number} and {@code key}. */
+    private boolean isName(String previous, String text, Token token) {
+        return token.kind != S_IDENTIFIER
+                && BEFORE_NAME.contains(previous)
+                && AFTER_NAME.contains(textOf(after(token)))
+                && !NEVER_NAMES.contains(text)
+                && WORD.matcher(text).matches();
+    }
+
+    private static String textOf(Token token) {
+        return token.image.toLowerCase(Locale.ROOT);
     }
 
     /** Unlinks each leading number or string with its comma. The last value stays, so the list still parses. */

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import net.sf.jsqlparser.parser.CCJSqlParserConstants;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +59,26 @@ class ConditionTest {
                 .isInstanceOfSatisfying(
                         LedgerlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BAD_REQUEST))
                 .hasMessageContaining(cause);
+    }
+
+    @Test
+    void aKeywordOfAnyDialectCanNameAColumnWithoutQuotes() {
+        List<String> keywords = Stream.of(CCJSqlParserConstants.tokenImage)
+                .filter(image -> image.matches("<K_[A-Z_]+>"))
+                .map(image -> image.substring("<K_".length(), image.length() - 1))
+                .filter(word -> !word.matches("AND|OR|NOT|NULL|TRUE|FALSE"))
+                .toList();
+        assertThat(keywords).contains("KEY", "CURRENT", "CASE");
+
+        for (String name : Stream.concat(keywords.stream(), Stream.of("number", "day", "date"))
+                .toList()) {
+            for (String sql :
+                    List.of("? = 1", "2 > ?", "NOT ? IN (1, 2) AND ? NOT IN (3)", "(? IS NULL) OR ? BETWEEN 1 AND 2")) {
+                assertThat(SqlReader.read(sql.replace("?", name)))
+                        .as(name)
+                        .isEqualTo(SqlReader.read(sql.replace("?", '"' + name + '"')));
+            }
+        }
     }
 
     static Stream<String> pastALimit() {
