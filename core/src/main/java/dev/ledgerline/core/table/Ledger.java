@@ -8,6 +8,7 @@ import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.upkeep.Compactor;
@@ -93,9 +94,7 @@ public final class Ledger implements AutoCloseable {
 
     /** The names of the tables, in order. */
     public List<String> tables() {
-        return namesInStore()
-                .filter(name -> opened(name).log().head().current().exists())
-                .toList();
+        return namesInStore().filter(this::exists).toList();
     }
 
     /** Carries out what another coordinator passed on through {@link Peers#call}. */
@@ -221,6 +220,15 @@ public final class Ledger implements AutoCloseable {
             worked |= work.test(table.chores());
         }
         return worked;
+    }
+
+    /** A table whose log is damaged counts, so that it cannot hide the others. Its own calls report the damage. */
+    private boolean exists(String name) {
+        try {
+            return opened(name).log().head().current().exists();
+        } catch (CorruptException e) {
+            return true;
+        }
     }
 
     private Stream<String> namesInStore() {

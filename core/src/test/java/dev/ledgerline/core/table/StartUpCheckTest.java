@@ -1,10 +1,13 @@
 package dev.ledgerline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.scan.KeyRange;
+import dev.ledgerline.core.store.CorruptException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -35,6 +38,19 @@ class StartUpCheckTest {
 
             assertThat(TableFixture.plan(fixture.ledger(), view, Condition.ALL, KeyRange.ALL))
                     .isEqualTo(files);
+        }
+    }
+
+    @Test
+    void aDamagedTableHidesNoOther() {
+        try (TableFixture fixture = new TableFixture(1, TableFixture.DEFINITION)) {
+            fixture.ledger().create("u", TableFixture.DEFINITION);
+            fixture.commitRandom(3);
+            fixture.store.delete(fixture.objects(Log.nameOf(2)));
+            fixture.restart();
+
+            assertThat(fixture.ledger().tables()).containsExactly(TableFixture.NAME, "u");
+            assertThatThrownBy(() -> fixture.table().describe(At.newest())).isInstanceOf(CorruptException.class);
         }
     }
 }
