@@ -1,7 +1,6 @@
 package dev.ledgerline.api;
 
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -9,11 +8,9 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
@@ -40,7 +37,9 @@ public final class Json {
                     .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .build())
             .addModule(new JavaTimeModule())
-            .addModule(new SimpleModule().addSerializer(Duration.class, new DurationWriter()))
+            .addModule(new SimpleModule()
+                    .addSerializer(Duration.class, new Periods.Writer())
+                    .addDeserializer(Duration.class, new Periods.Reader()))
             .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
@@ -130,14 +129,5 @@ public final class Json {
         return failure.getPath().stream()
                 .map(step -> step.getFieldName() != null ? step.getFieldName() : String.valueOf(step.getIndex()))
                 .collect(Collectors.joining("."));
-    }
-
-    /** Writes a week as {@code P7D}, as people do, where the JDK writes {@code PT168H}. */
-    private static final class DurationWriter extends JsonSerializer<Duration> {
-        @Override
-        public void serialize(Duration period, JsonGenerator json, SerializerProvider provider) throws IOException {
-            long days = period.toDays();
-            json.writeString(days > 0 && period.equals(Duration.ofDays(days)) ? "P" + days + "D" : period.toString());
-        }
     }
 }

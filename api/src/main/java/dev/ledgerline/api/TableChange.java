@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ledgerline.api.schema.Field;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TableChange(List<Field> addColumns, @Nullable Duration retention) {
     public TableChange(@Nullable List<Field> addColumns, @Nullable Duration retention) {
+        if (addColumns != null && addColumns.stream().anyMatch(Objects::isNull)) {
+            throw LedgerlineException.badRequest("Every column needs a name and a type.");
+        }
         this.addColumns = addColumns == null ? List.of() : List.copyOf(addColumns);
         this.retention = retention;
     }

@@ -2,6 +2,7 @@ package dev.ledgerline.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.Periods;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.TableClient;
@@ -32,7 +33,7 @@ final class DescribeCommand extends TableCommand {
                 .row("Live files", String.format(Locale.ROOT, "%,d", info.liveFiles()))
                 .row("Removal records", String.format(Locale.ROOT, "%,d", info.removalRecords()))
                 .row("Last checkpoint", info.lastCheckpoint() + ", every " + info.checkpointInterval() + " commits")
-                .row("Retention", Json.mapper().convertValue(info.retention(), String.class))
+                .row("Retention", Periods.text(info.retention()))
                 .row("Location", info.location())
                 .row("Sequencer", info.sequencer());
         return info.root() == null ? summary : summary.row("Imported from", info.root());

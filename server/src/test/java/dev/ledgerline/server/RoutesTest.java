@@ -39,6 +39,8 @@ class RoutesTest {
         assertThat(served.send("PATCH " + table, "{\"addColumns\":[{\"name\":\"kg\",\"type\":\"double\"}]}")
                         .version())
                 .isEqualTo(1);
+        served.send("PATCH " + table, "{\"addColumns\":[{\"name\":\"n\",\"type\":\"long\",\"nullable\":false}]}")
+                .problem(400, "bad_request");
         Reply described = served.get(table);
         assertThat(described.json().get("schema")).hasSize(4);
         assertThat(described.headers())

@@ -53,6 +53,8 @@ class TableDefinitionTest {
             {'schema':[{'name':'a','type':'long'}],'partitionBy':['b']}           | not a top-level column
             {'schema':[{'name':'a','type':'long'}],'partitionedBy':['a']}         | partitionedBy
             {'schema':[{'name':'a','type':'long'}],'retention':'a week'}          | such as P7D
+            {'schema':[{'name':'a','type':'long'}],'retention':7}                 | such as P7D
+            {'schema':[{'name':'a','type':'long'}],'keyRetention':'24'}           | such as P7D
             {'schema':[{'name':'a','type':'long'}],'checkpointInterval':0}        | 1 or more
             {'schema':[{'name':'a','type':'long'}                                 | Line 1
             """)

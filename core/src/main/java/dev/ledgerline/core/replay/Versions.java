@@ -2,6 +2,7 @@ package dev.ledgerline.core.replay;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Periods;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
@@ -109,6 +110,6 @@ public final class Versions {
         return new LedgerlineException(
                 ErrorCode.VERSION_EXPIRED,
                 what + " is older than the table's retention of "
-                        + head.definition().retention() + ". Read a newer version.");
+                        + Periods.text(head.definition().retention()) + ". Read a newer version.");
     }
 }

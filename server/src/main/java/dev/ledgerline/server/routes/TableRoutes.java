@@ -1,7 +1,9 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
@@ -42,11 +44,18 @@ record TableRoutes(Tables tables, Admission lanes) {
     }
 
     private void alter(Exchange exchange) {
-        exchange.runWithJson(
-                lanes.commits(),
-                TableChange.class,
-                change ->
-                        Tables.sendVersion(exchange, 200, tables.open(exchange).alter(change)));
+        exchange.runWithJson(lanes.commits(), TableChange.class, change -> {
+            change.addColumns().forEach(TableRoutes::requireNullable);
+            Tables.sendVersion(exchange, 200, tables.open(exchange).alter(change));
+        });
+    }
+
+    /** Engines skip null checks on a column that promises no nulls, and would give wrong answers. */
+    private static void requireNullable(Field added) {
+        if (!added.nullable()) {
+            throw LedgerlineException.badRequest(
+                    "The new column '" + added.name() + "' must be nullable, since it is null in every earlier row.");
+        }
     }
 
     private void drop(Exchange exchange) {

@@ -1,0 +1,42 @@
+package dev.ledgerline.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
+
+/** Periods as ISO 8601 text. */
+public final class Periods {
+    private Periods() {}
+
+    /** Spells a week {@code P7D}, as people do, where the JDK has {@code PT168H}. */
+    public static String text(Duration period) {
+        long days = period.toDays();
+        return days > 0 && period.equals(Duration.ofDays(days)) ? "P" + days + "D" : period.toString();
+    }
+
+    static final class Writer extends JsonSerializer<Duration> {
+        @Override
+        public void serialize(Duration period, JsonGenerator json, SerializerProvider provider) throws IOException {
+            json.writeString(text(period));
+        }
+    }
+
+    /** Refuses a bare number, which Jackson takes for seconds: a retention of 7 would expire a week's versions at once. */
+    static final class Reader extends JsonDeserializer<Duration> {
+        @Override
+        public Duration deserialize(JsonParser json, DeserializationContext context) throws IOException {
+            String text = json.getText();
+            try {
+                return Duration.parse(text.strip());
+            } catch (DateTimeParseException e) {
+                throw context.weirdStringException(text, Duration.class, "not an ISO 8601 period");
+            }
+        }
+    }
+}
