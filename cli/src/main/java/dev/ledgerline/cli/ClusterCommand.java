@@ -1,5 +1,6 @@
 package dev.ledgerline.cli;
 
+import static dev.ledgerline.command.Counts.count;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.ErrorCode;
@@ -67,12 +68,17 @@ final class ClusterCommand implements Callable<Integer> {
             children.start("worker", i, "--coordinator", String.join(",", urls));
         }
         StandardOutput.print("""
-                %d coordinators and %d workers are serving %s. Ctrl-C stops them.
+                %s and %s are serving %s. Ctrl-C stops them.
                 The status page is at %s/. In another shell:
 
                 export LEDGERLINE_COORDINATOR=%s
 
-                """.formatted(coordinators, workers, store, urls.get(0), String.join(",", urls)));
+                """.formatted(
+                        count(coordinators, "coordinator"),
+                        count(workers, "worker"),
+                        store,
+                        urls.get(0),
+                        String.join(",", urls)));
         for (Process coordinator : started) {
             coordinator.waitFor();
         }

@@ -1,11 +1,12 @@
 package dev.ledgerline.cli;
 
+import static dev.ledgerline.command.Counts.count;
+
 import dev.ledgerline.api.VacuumReport;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.Progress;
 import dev.ledgerline.command.StandardOutput;
 import java.io.IOException;
-import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -18,13 +19,13 @@ final class VacuumCommand extends TableCommand {
     void run(TableClient table) throws IOException {
         if (dryRun) {
             VacuumReport report = table.vacuum(true, System.out::println);
-            System.err.printf(Locale.ROOT, "Would delete %,d files.%n", report.files());
+            System.err.println("Would delete " + count(report.files(), "file") + ".");
             return;
         }
         VacuumReport report;
         try (Progress progress = Progress.start("Vacuuming", 0, "files")) {
             report = table.vacuum(false, path -> progress.add(1));
         }
-        StandardOutput.print(String.format(Locale.ROOT, "Deleted %,d files.%n", report.files()));
+        StandardOutput.print("Deleted " + count(report.files(), "file") + ".\n");
     }
 }

@@ -1,10 +1,11 @@
 package dev.ledgerline.cli;
 
+import static dev.ledgerline.command.Counts.count;
+
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.table.Table;
 import java.io.IOException;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -27,12 +28,9 @@ final class VerifyCommand implements Callable<Integer> {
 
     private static String describe(VerifyReport report) {
         if (report.problems().isEmpty()) {
-            return String.format(
-                    Locale.ROOT,
-                    "Version %d is sound: %,d files, in %,d stored objects.%n",
-                    report.version(),
-                    report.files(),
-                    report.objects());
+            return "Version %s is sound: %s, in %s.\n"
+                    .formatted(
+                            report.version(), count(report.files(), "file"), count(report.objects(), "stored object"));
         }
         return "Version " + report.version() + " has problems:\n"
                 + report.problems().stream()

@@ -1,5 +1,7 @@
 package dev.ledgerline.rows.command;
 
+import static dev.ledgerline.command.Counts.count;
+
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.TableDefinition;

@@ -1,5 +1,7 @@
 package dev.ledgerline.rows.command;
 
+import static dev.ledgerline.command.Counts.count;
+
 import dev.ledgerline.rows.Rows;
 import dev.ledgerline.rows.rewrite.RewriteReport;
 import java.nio.file.Path;

@@ -1,5 +1,7 @@
 package dev.ledgerline.rows.command;
 
+import static dev.ledgerline.command.Counts.count;
+
 import dev.ledgerline.command.ByteSize;
 import dev.ledgerline.rows.Rows;
 import dev.ledgerline.rows.rewrite.Optimize;

@@ -1,5 +1,7 @@
 package dev.ledgerline.rows.command;
 
+import static dev.ledgerline.command.Counts.count;
+
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.AtOptions;
 import dev.ledgerline.command.CoordinatorOptions;
@@ -59,7 +61,7 @@ final class QueryCommand implements Callable<Integer> {
                         "%s: read %,d of %s, skipped %,d.%n",
                         title(read.plan()),
                         read.files(),
-                        RowsCommand.count(live, "file"),
+                        count(live, "file"),
                         live - read.files());
             }
         }

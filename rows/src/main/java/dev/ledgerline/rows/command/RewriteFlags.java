@@ -1,6 +1,6 @@
 package dev.ledgerline.rows.command;
 
-import static dev.ledgerline.rows.command.RowsCommand.count;
+import static dev.ledgerline.command.Counts.count;
 
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.rewrite.RewriteReport;

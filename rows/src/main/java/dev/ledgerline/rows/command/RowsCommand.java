@@ -6,7 +6,6 @@ import dev.ledgerline.command.CoordinatorOptions;
 import dev.ledgerline.command.StandardOutput;
 import dev.ledgerline.rows.Rows;
 import java.io.IOException;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -31,9 +30,5 @@ abstract class RowsCommand implements Callable<Integer> {
             StandardOutput.print(run(new Rows(client), table, author.name()) + "\n");
         }
         return 0;
-    }
-
-    static String count(long number, String noun) {
-        return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
     }
 }
