@@ -4,7 +4,6 @@ import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -41,7 +40,7 @@ public final class Prefetch {
         }
     }
 
-    /** @param chooser says which blocks of the part are wanted, and may look at those streams' bounds to decide */
+    /** {@code chooser} says which blocks of the part are wanted, and may look at those streams' bounds to decide. */
     public void addBlocks(Run run, int number, List<StreamId> streams, Function<Part, IntPredicate> chooser) {
         if (run.isRemote()) {
             needs.add(new Need(
@@ -67,7 +66,7 @@ public final class Prefetch {
     }
 
     private void round(BiConsumer<Need, Extents.Stretches> step) {
-        Map<Store, List<Store.Range>> ranges = new IdentityHashMap<>();
+        IdentityHashMap<Store, List<Store.Range>> ranges = new IdentityHashMap<>();
         for (Need need : needs) {
             RunObject object = need.run.object(need.part);
             Store store = Objects.requireNonNull(object.remoteStore());
