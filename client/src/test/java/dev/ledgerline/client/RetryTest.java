@@ -105,6 +105,17 @@ class RetryTest extends Fakes {
     }
 
     @Test
+    void aTokenRefusedAfterALostReplyLeavesTheOutcomeUnknown() throws IOException {
+        for (ErrorCode code : List.of(ErrorCode.UNAUTHORIZED, ErrorCode.FORBIDDEN)) {
+            TableClient lostFirst = table(answering(null, problem(code)));
+            TableClient refusedAtOnce = table(answering(problem(code)));
+
+            assertThat(failureOf(() -> lostFirst.commit(ONE_FILE)).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+            assertThat(failureOf(() -> refusedAtOnce.commit(ONE_FILE)).code()).isEqualTo(code);
+        }
+    }
+
+    @Test
     void aDropThatMeetsItselfSucceedsAndOneThatFindsNothingFails() throws IOException {
         table(answering(null, problem(ErrorCode.NOT_FOUND))).drop();
 

@@ -83,7 +83,7 @@ final class Call<T> {
             case BUSY -> {}
             case OUTCOME_UNKNOWN -> replyLost = true;
             // This coordinator wrote nothing, but it did not get far enough to recognise a repeat.
-            case SPILL_CAP_EXCEEDED -> throw replyLost && request.isWrite() ? giveUp(refusal.detail()) : refusal;
+            case SPILL_CAP_EXCEEDED, UNAUTHORIZED, FORBIDDEN -> throw unlessInDoubt(refusal);
             default -> throw refusal;
         }
         tried.add(race.first().endpoint());
@@ -91,14 +91,19 @@ final class Call<T> {
         transport.noteSetback(refusal);
     }
 
-    private static void refuseUntrusted(Race race, SSLHandshakeException e) {
+    /** Callers take a refusal to mean that nothing was written, and delete their data files. */
+    private LedgerlineException unlessInDoubt(LedgerlineException refusal) {
+        return replyLost && request.isWrite() ? giveUp(refusal.detail()) : refusal;
+    }
+
+    private void refuseUntrusted(Race race, SSLHandshakeException e) {
         if (e.getCause() instanceof CertificateException) {
             String url = race.first().endpoint().url();
-            throw new LedgerlineException(
+            throw unlessInDoubt(new LedgerlineException(
                     ErrorCode.UNAUTHORIZED,
                     "The certificate of " + url + " is not trusted (" + e.getMessage()
                             + "). Name its authority's PEM file in LEDGERLINE_CA_CERT.",
-                    e);
+                    e));
         }
     }
 
