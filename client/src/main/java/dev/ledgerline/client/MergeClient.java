@@ -2,7 +2,6 @@ package dev.ledgerline.client;
 
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.client.transport.Request;
-import java.io.InputStream;
 
 /** One merge. Thread-safe, and any process may work on any of its tasks. */
 public final class MergeClient {
@@ -26,17 +25,12 @@ public final class MergeClient {
 
     /** Streams the files of a task, and resumes wherever a connection breaks. The caller closes the plan. */
     public Plan task(int task, boolean stats) {
-        return Plan.ofPinned(() -> taskReply(task, stats, PlanFormat.JSON_LINES));
+        return Plan.ofPinned(() -> taskReply(task, stats));
     }
 
-    /** The task as the coordinator sends it. Reading throws if it is cut off. The caller closes the stream. */
-    public InputStream taskBytes(int task, boolean stats, PlanFormat format) {
-        return taskReply(task, stats, format).bytes(format);
-    }
-
-    private PlanReply taskReply(int task, boolean stats, PlanFormat format) {
+    private PlanReply taskReply(int task, boolean stats) {
         Request request = routes.read("GET", route + "/tasks/" + task).query("stats", stats ? true : null);
-        return PlanReply.open(routes, request, false, format);
+        return PlanReply.open(routes, request, false, PlanFormat.JSON_LINES);
     }
 
     /** Hands in a task's result. The first whole one counts, however many are sent. */

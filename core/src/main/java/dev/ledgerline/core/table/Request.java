@@ -16,81 +16,76 @@ sealed interface Request {
     long NOTHING = -1;
 
     /** A number, and the compaction that was handed out, if any. */
-    record Answer(long number, @Nullable RunId job) {}
-
-    long carryOut(Desk desk);
-
-    default Answer answer(Desk desk) {
-        return new Answer(carryOut(desk), null);
+    record Answer(long number, @Nullable RunId job) {
+        static Answer of(long number) {
+            return new Answer(number, null);
+        }
     }
+
+    Answer answer(Desk desk);
 
     record Create(String id, TableDefinition definition) implements Request {
         @Override
-        public long carryOut(Desk desk) {
+        public Answer answer(Desk desk) {
             desk.create(id, definition);
-            return 0;
+            return Answer.of(0);
         }
     }
 
     record Drop(String id) implements Request {
         @Override
-        public long carryOut(Desk desk) {
+        public Answer answer(Desk desk) {
             desk.drop(id);
-            return NOTHING;
+            return Answer.of(NOTHING);
         }
     }
 
     record Commit(CommitRequest commit) implements Request {
         @Override
-        public long carryOut(Desk desk) {
-            return desk.commit(commit);
+        public Answer answer(Desk desk) {
+            return Answer.of(desk.commit(commit));
         }
     }
 
     record Checkpoint(boolean full) implements Request {
         @Override
-        public long carryOut(Desk desk) {
-            return desk.checkpoint(full);
+        public Answer answer(Desk desk) {
+            return Answer.of(desk.checkpoint(full));
         }
     }
 
     record OpenMerge(Entry.MergeOpened merge) implements Request {
         @Override
-        public long carryOut(Desk desk) {
+        public Answer answer(Desk desk) {
             desk.merges().open(merge);
-            return NOTHING;
+            return Answer.of(NOTHING);
         }
     }
 
     record CommitMerge(RunId id) implements Request {
         @Override
-        public long carryOut(Desk desk) {
-            return desk.merges().commit(id);
+        public Answer answer(Desk desk) {
+            return Answer.of(desk.merges().commit(id));
         }
     }
 
     record AbandonMerge(RunId id) implements Request {
         @Override
-        public long carryOut(Desk desk) {
+        public Answer answer(Desk desk) {
             desk.merges().abandon(id);
-            return NOTHING;
+            return Answer.of(NOTHING);
         }
     }
 
     record TakeLease(RunId merge) implements Request {
         @Override
-        public long carryOut(Desk desk) {
+        public Answer answer(Desk desk) {
             Integer task = desk.merges().lease(merge);
-            return task == null ? NOTHING : task;
+            return Answer.of(task == null ? NOTHING : task);
         }
     }
 
     record TakeCompaction() implements Request {
-        @Override
-        public long carryOut(Desk desk) {
-            return 0;
-        }
-
         @Override
         public Answer answer(Desk desk) {
             return new Answer(0, desk.compactor().offers().take());
@@ -100,32 +95,33 @@ sealed interface Request {
     /** Answered with {@link #NOTHING} if there is no such merge or compaction. */
     record RenewLease(RunId id, int task) implements Request {
         @Override
-        public long carryOut(Desk desk) {
-            return desk.merges().renew(id, task) || desk.compactor().offers().renew(id) ? task : NOTHING;
+        public Answer answer(Desk desk) {
+            return Answer.of(
+                    desk.merges().renew(id, task) || desk.compactor().offers().renew(id) ? task : NOTHING);
         }
     }
 
     record MakeClaim(List<RunId> consumed, @Nullable RunRef dead) implements Request {
         @Override
-        public long carryOut(Desk desk) {
+        public Answer answer(Desk desk) {
             desk.claims().claim(consumed, dead);
-            return NOTHING;
+            return Answer.of(NOTHING);
         }
     }
 
     /** Answered with {@link #NOTHING} if there is nothing left to delete. */
     record ShareClaim(RunId id) implements Request {
         @Override
-        public long carryOut(Desk desk) {
-            return desk.claims().share(id) ? 0 : NOTHING;
+        public Answer answer(Desk desk) {
+            return Answer.of(desk.claims().share(id) ? 0 : NOTHING);
         }
     }
 
     record FinishClaim(RunId id) implements Request {
         @Override
-        public long carryOut(Desk desk) {
+        public Answer answer(Desk desk) {
             desk.claims().finish(id);
-            return NOTHING;
+            return Answer.of(NOTHING);
         }
     }
 }
