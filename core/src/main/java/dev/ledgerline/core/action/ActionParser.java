@@ -1,7 +1,6 @@
 package dev.ledgerline.core.action;
 
 import static dev.ledgerline.api.LedgerlineException.badRequest;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -13,8 +12,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.run.RowBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
@@ -63,14 +60,15 @@ public final class ActionParser {
         }
         int first = startsWithByteOrderMark(text, start, end) ? start + BYTE_ORDER_MARK.length : start;
         try (JsonParser json = Tokens.JSON.createParser(text, first, end - first)) {
-            requireUtf8(text, first, end);
+            // The JSON parser would let an overlong form through as another character.
+            if (!ByteSearch.isUtf8(text, first, end)) {
+                throw badRequest("the text is not UTF-8. Save the actions as UTF-8.");
+            }
             if (json.nextToken() != null) {
                 parseEnvelope(json, line);
             }
         } catch (LedgerlineException e) {
             throw refusal(e.code(), line, e.detail());
-        } catch (CharacterCodingException e) {
-            throw refusal(ErrorCode.BAD_REQUEST, line, "the text is not UTF-8. Save the actions as UTF-8.");
         } catch (StreamConstraintsException e) {
             String limit = e.getOriginalMessage().replaceFirst(", from `.*`", "");
             throw refusal(ErrorCode.TOO_LARGE, line, "the JSON is past a limit. " + limit + ".");
@@ -92,14 +90,6 @@ public final class ActionParser {
     private static boolean startsWithByteOrderMark(byte[] text, int start, int end) {
         int length = BYTE_ORDER_MARK.length;
         return end - start >= length && Arrays.equals(text, start, start + length, BYTE_ORDER_MARK, 0, length);
-    }
-
-    /** The JSON parser would let an overlong form through as another character. */
-    private static void requireUtf8(byte[] text, int start, int end) throws CharacterCodingException {
-        int first = ByteSearch.firstNonAscii(text, start, end);
-        if (first < end) {
-            UTF_8.newDecoder().decode(ByteBuffer.wrap(text, first, end - first));
-        }
     }
 
     private void parseEnvelope(JsonParser json, long line) throws IOException {

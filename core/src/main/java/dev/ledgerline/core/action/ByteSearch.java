@@ -1,8 +1,12 @@
 package dev.ledgerline.core.action;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.CharacterCodingException;
 
 /** Searches text eight bytes at a time. Each method returns {@code end} when it finds nothing. */
 public final class ByteSearch {
@@ -23,7 +27,33 @@ public final class ByteSearch {
         return at;
     }
 
-    static int firstNonAscii(byte[] text, int start, int end) {
+    static int firstSlashOrNul(byte[] text, int start, int end) {
+        int at = start;
+        for (; at <= end - Long.BYTES; at += Long.BYTES) {
+            long word = word(text, at);
+            if (holds(word, '/') || holdsBelow(word, 1)) {
+                break;
+            }
+        }
+        while (at < end && text[at] != '/' && text[at] != 0) {
+            at++;
+        }
+        return at;
+    }
+
+    static boolean isUtf8(byte[] text, int start, int end) {
+        int first = firstNonAscii(text, start, end);
+        try {
+            if (first < end) {
+                UTF_8.newDecoder().decode(ByteBuffer.wrap(text, first, end - first));
+            }
+            return true;
+        } catch (CharacterCodingException e) {
+            return false;
+        }
+    }
+
+    private static int firstNonAscii(byte[] text, int start, int end) {
         int at = start;
         while (at <= end - Long.BYTES && (word(text, at) & HIGH_BITS) == 0) {
             at += Long.BYTES;

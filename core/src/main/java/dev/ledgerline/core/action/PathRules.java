@@ -11,45 +11,47 @@ public final class PathRules {
     static final int LONGEST_PATH_BYTES = 1024;
     private static final byte[] METADATA_FOLDER = JsonBuffer.literal("_ledgerline");
 
+    private static final String NOT_TEXT = "is not valid Unicode of at most " + LONGEST_PATH_BYTES + " bytes";
+
     private PathRules() {}
 
     /** Refuses a path that did not come through the parser, if the parser would have. */
     public static void check(byte[] utf8, int length) {
-        Token path = new Token().set(new String(utf8, 0, length, StandardCharsets.UTF_8));
-        check(path);
-        if (!Arrays.equals(utf8, 0, length, path.bytes, 0, path.byteCount)) {
-            throw refusal(path, "is not valid UTF-8");
+        if (length > LONGEST_PATH_BYTES || !ByteSearch.isUtf8(utf8, 0, length)) {
+            throw refusal(utf8, length, NOT_TEXT);
         }
+        checkSteps(utf8, length);
     }
 
     /** Encodes the path into its token's bytes, or refuses it. */
     static void check(Token path) {
         if (!path.encode(LONGEST_PATH_BYTES)) {
-            throw refusal(path, "is not valid Unicode of at most " + LONGEST_PATH_BYTES + " bytes");
+            throw refusal(path.toString(), NOT_TEXT);
         }
-        byte[] bytes = path.bytes;
-        int stepStart = 0;
-        for (int at = 0; at < path.byteCount; at++) {
-            if (bytes[at] == '/') {
-                checkStep(path, stepStart, at);
-                stepStart = at + 1;
-            } else if (bytes[at] == 0) {
-                throw refusal(path, "holds a NUL character");
-            }
-        }
-        checkStep(path, stepStart, path.byteCount);
+        checkSteps(path.bytes, path.byteCount);
     }
 
-    private static void checkStep(Token path, int start, int end) {
-        byte[] bytes = path.bytes;
-        if (start == 0 && end < path.byteCount && (end == 0 || isScheme(bytes, end))) {
-            throw refusal(path, "is absolute");
+    private static void checkSteps(byte[] path, int length) {
+        int start = 0;
+        while (start <= length) {
+            int end = ByteSearch.firstSlashOrNul(path, start, length);
+            if (end < length && path[end] == 0) {
+                throw refusal(path, length, "holds a NUL character");
+            }
+            checkStep(path, length, start, end);
+            start = end + 1;
         }
-        if (start == end || (end - start <= 2 && bytes[start] == '.' && bytes[end - 1] == '.')) {
-            throw refusal(path, "has an empty, '.' or '..' step");
+    }
+
+    private static void checkStep(byte[] path, int length, int start, int end) {
+        if (start == 0 && end < length && (end == 0 || isScheme(path, end))) {
+            throw refusal(path, length, "is absolute");
         }
-        if (start == 0 && Arrays.equals(bytes, 0, end, METADATA_FOLDER, 0, METADATA_FOLDER.length)) {
-            throw refusal(path, "lies under _ledgerline/, which holds the table's log");
+        if (start == end || (end - start <= 2 && path[start] == '.' && path[end - 1] == '.')) {
+            throw refusal(path, length, "has an empty, '.' or '..' step");
+        }
+        if (start == 0 && end == METADATA_FOLDER.length && Arrays.equals(path, 0, end, METADATA_FOLDER, 0, end)) {
+            throw refusal(path, length, "lies under _ledgerline/, which holds the table's log");
         }
     }
 
@@ -62,8 +64,12 @@ public final class PathRules {
         return scheme;
     }
 
-    private static LedgerlineException refusal(Token path, String fault) {
+    private static LedgerlineException refusal(byte[] path, int length, String fault) {
+        return refusal(new String(path, 0, length, StandardCharsets.UTF_8), fault);
+    }
+
+    private static LedgerlineException refusal(String path, String fault) {
         return badRequest(
-                "the path " + path.excerpt() + " " + fault + ". Give the file's name under the table's folder.");
+                "the path " + Token.excerpt(path) + " " + fault + ". Give the file's name under the table's folder.");
     }
 }

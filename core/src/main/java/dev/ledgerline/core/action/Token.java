@@ -80,10 +80,6 @@ final class Token {
     }
 
     /** The text in quotes, cut short, for a message. */
-    String excerpt() {
-        return excerpt(toString());
-    }
-
     static String excerpt(String text) {
         return "'" + (text.length() <= LONGEST_EXCERPT ? text : text.substring(0, LONGEST_EXCERPT) + "...") + "'";
     }
