@@ -16,6 +16,11 @@ import dev.ledgerline.client.Plan;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.sort.Change;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +30,18 @@ final class MergeWorker {
     private final Session session;
     private final FileNames names;
     private final @Nullable Runs runs;
-    /** Real workers have machines of their own. Here they must leave cores for the threads that time requests. */
-    private final Semaphore cores =
-            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() * 2 / 3));
+    private final Semaphore cores;
+    /** By the merge's slot. A generator keeps its buffers from task to task. */
+    private final Map<Long, Queue<RunGenerator>> idleGenerators = new ConcurrentHashMap<>();
 
     /** @param runs where results are written; without it they are uploaded as JSON */
     MergeWorker(Session session, @Nullable Runs runs) {
         this.session = session;
         this.names = session.model().names();
         this.runs = runs;
+        // Real workers have machines of their own. Here they must leave cores for any threads that time requests.
+        int all = Runtime.getRuntime().availableProcessors();
+        this.cores = new Semaphore(session.settings().duration().isZero() ? all : Math.max(1, all * 2 / 3));
     }
 
     void carryOut(int mergeIndex, MergeInfo merge, int task) {
@@ -59,13 +67,16 @@ final class MergeWorker {
     private Actions writeRuns(long[] files, Runs target, long slot) {
         cores.acquireUninterruptibly();
         try {
-            RunGenerator generator = new RunGenerator(session.model(), target, slot, rows -> {});
+            Queue<RunGenerator> idle = idleGenerators.computeIfAbsent(slot, first -> new ConcurrentLinkedQueue<>());
+            RunGenerator generator = Objects.requireNonNullElseGet(
+                    idle.poll(), () -> new RunGenerator(session.model(), target, slot, rows -> {}));
             long[] rewritten = Arrays.stream(files).map(FileNumbers::rewritten).toArray();
             Change change = new Change(
                     generator.adds(PathOrder.sorted(rewritten, names)),
                     generator.removes(PathOrder.sorted(files, names)),
                     true,
                     Arrays.stream(files).map(names::sortKey).sum());
+            idle.add(generator);
             return Actions.handle(change.toBytes());
         } finally {
             cores.release();

@@ -1,11 +1,22 @@
 package dev.ledgerline.bench.model;
 
+import java.util.IdentityHashMap;
+import java.util.Map;
+
 /** Writes synthetic files as a client would: JSON Lines in Delta Lake's shape. Each thread needs its own. */
 public final class ActionText {
+    private static final byte[] RECORDS = Spelling.ascii("{\"numRecords\":");
+    private static final byte[] MINIMUMS = Spelling.ascii(",\"minValues\":{");
+    private static final byte[] MAXIMUMS = Spelling.ascii("},\"maxValues\":{");
+    private static final byte[] NULL_COUNTS = Spelling.ascii("},\"nullCount\":{");
+
     private final Shipments table;
     private final FileEntry entry;
-    private final StringBuilder maximums = new StringBuilder();
-    private final StringBuilder nullCounts = new StringBuilder();
+    private final Map<Column, byte[]> keys = new IdentityHashMap<>();
+    private final Spelling whole = new Spelling();
+    private final Spelling minimums = new Spelling();
+    private final Spelling maximums = new Spelling();
+    private final Spelling nullCounts = new Spelling();
 
     public ActionText(Shipments table) {
         this.table = table;
@@ -17,10 +28,12 @@ public final class ActionText {
         text.append("{\"add\":{\"path\":\"").append(table.names().path(number));
         text.append("\",\"size\":").append(entry.sizeBytes());
         text.append(",\"modificationTime\":").append(entry.modificationMillis());
-        appendPartitionValues(text.append(",\"partitionValues\":"));
-        text.append(",\"stats\":");
-        appendStatistics(number, text);
-        text.append("}}\n");
+        whole.clear();
+        for (Column column : table.partitionColumns()) {
+            appendValue(column, key(column), entry.partitionValue(column), whole);
+        }
+        text.append(",\"partitionValues\":{").append(whole);
+        text.append("},\"stats\":").append(statistics(number)).append("}}\n");
     }
 
     public void appendRemove(long number, StringBuilder text) {
@@ -29,49 +42,45 @@ public final class ActionText {
                 .append("\"}}\n");
     }
 
-    private void appendPartitionValues(StringBuilder text) {
-        text.append('{');
-        boolean first = true;
-        for (Column column : table.partitionColumns()) {
-            appendBound(column, entry.partitionValue(column), first, text);
-            first = false;
-        }
-        text.append('}');
-    }
-
     public String statistics(long number) {
-        StringBuilder text = new StringBuilder();
-        appendStatistics(number, text);
-        return text.toString();
-    }
-
-    private void appendStatistics(long number, StringBuilder text) {
         entry.moveTo(number);
-        maximums.setLength(0);
-        nullCounts.setLength(0);
-        text.append("{\"numRecords\":").append(entry.records()).append(",\"minValues\":{");
+        minimums.clear();
+        maximums.clear();
+        nullCounts.clear();
         for (Column column : table.columns()) {
+            byte[] key = key(column);
             entry.select(column);
             if (entry.hasBounds()) {
-                boolean first = maximums.isEmpty();
-                appendBound(column, entry.minimum(), first, text);
-                appendBound(column, entry.maximum(), first, maximums);
+                appendValue(column, key, entry.minimum(), minimums);
+                appendValue(column, key, entry.maximum(), maximums);
             }
             if (entry.hasNullCount()) {
-                appendName(column, nullCounts.isEmpty(), nullCounts).append(entry.nullCount());
+                appendKey(key, nullCounts).number(entry.nullCount());
             }
         }
-        text.append("},\"maxValues\":{").append(maximums);
-        text.append("},\"nullCount\":{").append(nullCounts).append("}}");
+        whole.clear().append(RECORDS).number(entry.records());
+        whole.append(MINIMUMS).append(minimums).append(MAXIMUMS).append(maximums);
+        return whole.append(NULL_COUNTS)
+                .append(nullCounts)
+                .append('}')
+                .append('}')
+                .toString();
     }
 
-    private static void appendBound(Column column, long value, boolean first, StringBuilder text) {
-        String quote = column.shape().isQuoted() ? "\"" : "";
-        column.shape().appendText(value, appendName(column, first, text).append(quote));
-        text.append(quote);
+    private byte[] key(Column column) {
+        return keys.computeIfAbsent(column, unknown -> Spelling.ascii("\"" + unknown.name() + "\":"));
     }
 
-    private static StringBuilder appendName(Column column, boolean first, StringBuilder text) {
-        return text.append(first ? "\"" : ",\"").append(column.name()).append("\":");
+    private static void appendValue(Column column, byte[] key, long value, Spelling members) {
+        appendKey(key, members);
+        if (column.shape().isQuoted()) {
+            members.append('"').value(column.shape(), value).append('"');
+        } else {
+            members.value(column.shape(), value);
+        }
+    }
+
+    private static Spelling appendKey(byte[] key, Spelling members) {
+        return (members.isEmpty() ? members : members.append(',')).append(key);
     }
 }

@@ -2,10 +2,7 @@ package dev.ledgerline.bench.model;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
-import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
-import java.time.LocalDate;
 import java.util.Arrays;
 
 /**
@@ -109,27 +106,9 @@ public enum Shape {
         };
     }
 
-    /** Appends the value as JSON and SQL write it, without quotes. */
-    public void appendText(long value, StringBuilder text) {
-        if (type == Primitive.LONG || type == Primitive.INTEGER) {
-            text.append(value);
-        } else if (type == Primitive.DATE) {
-            text.append(LocalDate.ofEpochDay(value));
-        } else if (type == Primitive.TIMESTAMP) {
-            text.append(Instant.ofEpochMilli(value));
-        } else if (type == Primitive.STRING) {
-            byte[] bytes = new byte[MAX_STRING_BYTES];
-            text.append(new String(bytes, 0, spell(value, bytes), StandardCharsets.US_ASCII));
-        } else {
-            text.append(
-                    BigDecimal.valueOf(number(value), this == MEASURE ? 9 : 2).toPlainString());
-        }
-    }
-
+    /** The value as JSON and SQL write it, without quotes. */
     public String text(long value) {
-        StringBuilder text = new StringBuilder();
-        appendText(value, text);
-        return text.toString();
+        return new Spelling().value(this, value).toString();
     }
 
     /** The value of a column of doubles. */

@@ -32,7 +32,13 @@ final class ColumnFiller {
         this.nullCounts = batch.longs(StreamId.nullCount(column.index()));
     }
 
-    void fill(int row, FileEntry entry) {
+    void fill(int firstRow, FileEntry[] entries, int count) {
+        for (int i = 0; i < count; i++) {
+            fill(firstRow + i, entries[i]);
+        }
+    }
+
+    private void fill(int row, FileEntry entry) {
         entry.select(column);
         if (entry.hasNullCount()) {
             nullCounts.set(row, entry.nullCount());

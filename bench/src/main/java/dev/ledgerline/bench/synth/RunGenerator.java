@@ -10,8 +10,8 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.StreamId;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
 /** Writes synthetic files as runs. Each thread needs its own. All methods take file numbers in the order of their paths. */
@@ -22,12 +22,18 @@ public final class RunGenerator {
 
     private static final int MOST_BATCH_ROWS = 65_536;
     private static final int INLINE_LIMIT_BYTES = 0;
+    /** Filled a column at a time. Going through all vectors for each row would miss the processor's cache. */
+    private static final int TILE_ROWS = 256;
 
     private final Shipments table;
     private final Runs runs;
     private final long bornSlot;
     private final LongConsumer progress;
-    private final FileEntry entry;
+    private final FileEntry[] tile = new FileEntry[TILE_ROWS];
+    private final RowBatch added = new RowBatch();
+    private final RowBatch removed = new RowBatch();
+    private final PartitionFiller partitions;
+    private final List<ColumnFiller> columns;
     private final byte[] path = new byte[FileNames.MAX_PATH_BYTES];
 
     /** @param progress is told of the rows written */
@@ -36,39 +42,27 @@ public final class RunGenerator {
         this.runs = runs;
         this.bornSlot = bornSlot;
         this.progress = progress;
-        this.entry = new FileEntry(table);
+        this.partitions = new PartitionFiller(table, added);
+        this.columns = table.columns().stream()
+                .map(column -> new ColumnFiller(column, added))
+                .toList();
+        Arrays.setAll(tile, row -> new FileEntry(table));
     }
 
     /** A run of adds with all their statistics, or none if there are no files. */
     public List<RunRef> adds(long[] numbers) {
-        RowBatch batch = new RowBatch();
-        PartitionFiller partitions = new PartitionFiller(table, batch);
-        LongVector records = batch.longs(StreamId.NUM_RECORDS);
-        ColumnFiller[] columns = table.columns().stream()
-                .map(column -> new ColumnFiller(column, batch))
-                .toArray(ColumnFiller[]::new);
-        return write(numbers, batch, row -> {
-            partitions.fill(row, entry);
-            records.set(row, entry.records());
-            for (ColumnFiller column : columns) {
-                column.fill(row, entry);
-            }
-        });
+        return write(numbers, added);
     }
 
     public List<RunRef> removes(long[] numbers) {
-        return write(numbers, new RowBatch(), row -> {});
+        return write(numbers, removed);
     }
 
-    private List<RunRef> write(long[] numbers, RowBatch batch, IntConsumer fillRow) {
-        int batchRows =
-                Math.min(MOST_BATCH_ROWS, BATCH_COLUMN_ROWS / table.columns().size());
+    private List<RunRef> write(long[] numbers, RowBatch batch) {
+        int batchRows = Math.min(MOST_BATCH_ROWS, BATCH_COLUMN_ROWS / columns.size());
         try (RunWriter writer = runs.writer(bornSlot, INLINE_LIMIT_BYTES, Use.COMMIT)) {
             for (int from = 0; from < numbers.length; from += batchRows) {
-                batch.clear();
-                for (int index = from; index < Math.min(numbers.length, from + batchRows); index++) {
-                    fillRow.accept(addEntry(numbers[index], batch));
-                }
+                fill(batch, numbers, from, Math.min(numbers.length, from + batchRows));
                 writer.append(batch);
                 progress.accept(batch.rows());
             }
@@ -77,9 +71,34 @@ public final class RunGenerator {
         }
     }
 
-    private int addEntry(long number, RowBatch batch) {
-        entry.moveTo(number);
-        int length = table.names().spell(number, path);
-        return batch.addEntry(path, 0, length, entry.sizeBytes(), entry.modificationMillis(), RowBatch.DATA_CHANGE);
+    private void fill(RowBatch batch, long[] numbers, int from, int to) {
+        batch.clear();
+        batch.streams().forEach(stream -> batch.vector(stream).extendTo(to - from));
+        for (int first = from; first < to; first += TILE_ROWS) {
+            int count = Math.min(TILE_ROWS, to - first);
+            addEntries(batch, numbers, first, count);
+            if (batch == added) {
+                addStatistics(first - from, count);
+            }
+        }
+    }
+
+    private void addEntries(RowBatch batch, long[] numbers, int first, int count) {
+        for (int i = 0; i < count; i++) {
+            FileEntry entry = tile[i].moveTo(numbers[first + i]);
+            int length = table.names().spell(numbers[first + i], path);
+            batch.addEntry(path, 0, length, entry.sizeBytes(), entry.modificationMillis(), RowBatch.DATA_CHANGE);
+        }
+    }
+
+    private void addStatistics(int firstRow, int count) {
+        LongVector records = added.longs(StreamId.NUM_RECORDS);
+        for (int i = 0; i < count; i++) {
+            partitions.fill(firstRow + i, tile[i]);
+            records.set(firstRow + i, tile[i].records());
+        }
+        for (ColumnFiller column : columns) {
+            column.fill(firstRow, tile, count);
+        }
     }
 }
