@@ -11,83 +11,67 @@ final class BitPacking {
 
     private BitPacking() {}
 
-    /** Writes {@code values[0, count)}, and overwrites them. */
-    static void write(long[] values, int count, ByteSink out) {
-        long base = count == 0 ? 0 : values[0];
-        long highest = base;
-        for (int i = 1; i < count; i++) {
-            base = Math.min(base, values[i]);
-            highest = Math.max(highest, values[i]);
-        }
-        long usedBits = 0;
-        for (int i = 0; i < count; i++) {
-            values[i] -= base;
-            usedBits |= values[i];
-        }
-        long step = usedBits == 0 ? 1 : divideByCommonStep(values, count, usedBits);
-        int width = Long.SIZE - Long.numberOfLeadingZeros(Long.divideUnsigned(highest - base, step));
+    /** Writes {@code values[0, count)}, and returns the positions of the lowest and the highest. */
+    static Vector.Extremes write(long[] values, int count, ByteSink out) {
+        Vector.Extremes extremes = extremes(values, count);
+        long base = count == 0 ? 0 : values[extremes.lowestRow()];
+        long range = count == 0 ? 0 : values[extremes.highestRow()] - base;
+        Step step = Step.common(values, count, base, range);
+        int width = Long.SIZE - Long.numberOfLeadingZeros(step.divide(range));
         width = width > WIDEST_PACKED ? Long.SIZE : width;
-        out.writeByte(step == 1 ? width : width | HAS_STEP);
+        out.writeByte(step.size() == 1 ? width : width | HAS_STEP);
         out.writeZigzag(base);
-        if (step != 1) {
-            out.writeVarint(step);
+        if (step.size() != 1) {
+            out.writeVarint(step.size());
         }
-        if (width > 0) {
-            pack(values, count, width, out);
-        }
-    }
-
-    /** Finds what milliseconds held as microseconds, round prices and floats held as doubles have in common. */
-    private static long divideByCommonStep(long[] values, int count, long usedBits) {
-        int shift = Long.numberOfTrailingZeros(usedBits);
-        long odd = usedBits >>> shift < 0 ? 1 : 0;
-        for (int i = 0; i < count && odd != 1; i++) {
-            odd = greatestCommonDivisor(values[i] >>> shift, odd);
-        }
-        if (odd << shift != 1) {
-            long inverse = inverse(odd);
-            for (int i = 0; i < count; i++) {
-                values[i] = (values[i] >>> shift) * inverse;
-            }
-        }
-        return odd << shift;
-    }
-
-    private static long greatestCommonDivisor(long first, long second) {
-        return second == 0 ? first : greatestCommonDivisor(second, first % second);
-    }
-
-    /** The inverse modulo 2^64, by Newton's method: multiplying by it divides any multiple of {@code odd}. */
-    private static long inverse(long odd) {
-        long inverse = odd;
-        for (int correctBits = 3; correctBits < Long.SIZE; correctBits *= 2) {
-            inverse *= 2 - odd * inverse;
-        }
-        return inverse;
-    }
-
-    private static void pack(long[] values, int count, int width, ByteSink out) {
         int length = (int) packedBytes(count, width);
         out.reserve(length + Long.BYTES);
-        byte[] bytes = out.bytes;
-        int at = out.size;
-        if (width == Long.SIZE) {
-            for (int i = 0; i < count; i++) {
-                LittleEndian.putLong(bytes, at + i * Long.BYTES, values[i]);
-            }
-        } else {
-            long pending = 0;
-            int pendingBits = 0;
-            for (int i = 0; i < count; i++) {
-                pending |= values[i] << pendingBits;
-                pendingBits += width;
-                LittleEndian.putLong(bytes, at, pending);
-                at += pendingBits >>> 3;
-                pending >>>= pendingBits & ~7;
-                pendingBits &= 7;
-            }
+        if (width > 0) {
+            pack(values, count, base, step, width, out);
         }
         out.size += length;
+        return extremes;
+    }
+
+    private static Vector.Extremes extremes(long[] values, int count) {
+        int lowestAt = 0;
+        int highestAt = 0;
+        long lowest = count == 0 ? 0 : values[0];
+        long highest = lowest;
+        for (int i = 1; i < count; i++) {
+            long value = values[i];
+            if (value < lowest) {
+                lowest = value;
+                lowestAt = i;
+            } else if (value > highest) {
+                highest = value;
+                highestAt = i;
+            }
+        }
+        return new Vector.Extremes(lowestAt, highestAt);
+    }
+
+    /** Stores a word only when it is full. */
+    private static void pack(long[] values, int count, long base, Step step, int width, ByteSink out) {
+        byte[] bytes = out.bytes;
+        int at = out.size;
+        long inverse = step.inverse();
+        int shift = step.shift();
+        long pending = 0;
+        int pendingBits = 0;
+        for (int i = 0; i < count; i++) {
+            long x = ((values[i] - base) >>> shift) * inverse;
+            pending |= x << pendingBits;
+            pendingBits += width;
+            if (pendingBits >= Long.SIZE) {
+                LittleEndian.putLong(bytes, at, pending);
+                at += Long.BYTES;
+                pendingBits -= Long.SIZE;
+                // In two steps, because a shift by 64 shifts nothing.
+                pending = x >>> 1 >>> (width - pendingBits - 1);
+            }
+        }
+        LittleEndian.putLong(bytes, at, pending);
     }
 
     /** Passes a sequence of {@code count} values, and puts those in {@code [from, to)} at the front of {@code into}. */

@@ -188,7 +188,10 @@ public final class BytesVector extends Vector {
     /** Compares the eight bytes after what all values share, and whole values only where those decide nothing. */
     @Override
     Extremes extremes(int[] rows, int count) {
-        int shared = sharedPrefix(rows, count);
+        return extremes(rows, count, sharedPrefix(rows, count));
+    }
+
+    Extremes extremes(int[] rows, int count, int shared) {
         int lowest = rows[0];
         int highest = lowest;
         long lowestHead = head(lowest, shared);
@@ -196,16 +199,21 @@ public final class BytesVector extends Vector {
         for (int i = 1; i < count; i++) {
             int row = rows[i];
             long head = head(row, shared);
-            if (head <= lowestHead && (head < lowestHead || compare(row, this, lowest) < 0)) {
+            if (head <= lowestHead && (head < lowestHead || isBelow(row, lowest))) {
                 lowest = row;
                 lowestHead = head;
             }
-            if (head >= highestHead && (head > highestHead || compare(row, this, highest) > 0)) {
+            if (head >= highestHead && (head > highestHead || isBelow(highest, row))) {
                 highest = row;
                 highestHead = head;
             }
         }
         return new Extremes(lowest, highest);
+    }
+
+    /** Rows that were decoded from a dictionary share slices, which then need no comparing. */
+    private boolean isBelow(int row, int other) {
+        return starts[row] == starts[other] ? lengths[row] < lengths[other] : compare(row, this, other) < 0;
     }
 
     /** The length of the start that the present {@code rows[0, count)} have in common. */

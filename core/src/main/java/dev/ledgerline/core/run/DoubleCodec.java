@@ -2,6 +2,8 @@ package dev.ledgerline.core.run;
 
 import static dev.ledgerline.core.run.Checks.check;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Doubles, bit for bit. Most began as short decimals, so they are stored as scaled whole numbers, and the few that are
  * not (NaN, -0.0) as exceptions. Not thread-safe.
@@ -14,48 +16,60 @@ final class DoubleCodec {
     /** With more exceptions than this allows, the plain bits are about as short. */
     private static final int VALUES_PER_EXCEPTION = 4;
 
+    /** No double is this whole number, and none too large for a long is cast to it, so no value scales to it. */
+    private static final long EXCEPTION = Long.MAX_VALUE - 1;
+
     private final LongScratch numbers = new LongScratch();
 
-    void write(double[] values, int[] rows, int count, ByteSink out) {
-        long[] scaled = numbers.of(count);
-        int start = out.size;
-        if (!writeScaled(values, rows, count, scaled, out)) {
-            out.size = start;
+    /** Returns the positions in {@code rows} of the lowest value and the highest, if the stored numbers order alike. */
+    Vector.@Nullable Extremes write(double[] values, int[] rows, int count, ByteSink out) {
+        long[] stored = numbers.of(count);
+        int digits = sampleDigits(values, rows, count);
+        int exceptions = scaleAll(values, rows, count, POWERS[digits], stored);
+        if (exceptions > count / VALUES_PER_EXCEPTION) {
             for (int i = 0; i < count; i++) {
-                scaled[i] = Double.doubleToRawLongBits(values[rows[i]]);
+                stored[i] = Double.doubleToRawLongBits(values[rows[i]]);
             }
             out.writeByte(UNSCALED);
-            BitPacking.write(scaled, count, out);
+        } else {
+            out.writeByte(digits);
+            out.writeVarint(exceptions);
+            writeExceptions(values, rows, exceptions, stored, out);
         }
+        Vector.Extremes extremes = BitPacking.write(stored, count, out);
+        return exceptions == 0 ? extremes : null;
     }
 
-    private static boolean writeScaled(double[] values, int[] rows, int count, long[] scaled, ByteSink out) {
-        int digits = sampleDigits(values, rows, count);
-        double power = POWERS[digits];
+    /** Counts the exceptions, and gives up once they are too many. */
+    private static int scaleAll(double[] values, int[] rows, int count, double power, long[] scaled) {
         int exceptions = 0;
-        long ordinary = 0;
         for (int i = 0; i < count; i++) {
             double value = values[rows[i]];
-            if (survives(value, power)) {
-                ordinary = scale(value, power);
-                scaled[i] = ordinary;
-            } else if (++exceptions > count / VALUES_PER_EXCEPTION) {
-                return false;
+            scaled[i] = scale(value, power);
+            if (!restores(scaled[i], power, value)) {
+                scaled[i] = EXCEPTION;
+                if (++exceptions > count / VALUES_PER_EXCEPTION) {
+                    break;
+                }
             }
         }
-        out.writeByte(digits);
-        out.writeVarint(exceptions);
-        for (int i = 0; exceptions > 0; i++) {
-            if (!survives(values[rows[i]], power)) {
+        return exceptions;
+    }
+
+    private static void writeExceptions(double[] values, int[] rows, int exceptions, long[] scaled, ByteSink out) {
+        int ordinary = 0;
+        while (scaled[ordinary] == EXCEPTION) {
+            ordinary++;
+        }
+        for (int i = 0, left = exceptions; left > 0; i++) {
+            if (scaled[i] == EXCEPTION) {
                 // An ordinary value stands in, so that the exception does not widen the others.
-                scaled[i] = ordinary;
+                scaled[i] = scaled[ordinary];
                 out.writeInt(i);
                 out.writeLong(Double.doubleToRawLongBits(values[rows[i]]));
-                exceptions--;
+                left--;
             }
         }
-        BitPacking.write(scaled, count, out);
-        return true;
     }
 
     private static int sampleDigits(double[] values, int[] rows, int count) {
@@ -75,7 +89,11 @@ final class DoubleCodec {
     }
 
     private static boolean survives(double value, double power) {
-        return Double.doubleToRawLongBits(scale(value, power) / power) == Double.doubleToRawLongBits(value);
+        return restores(scale(value, power), power, value);
+    }
+
+    private static boolean restores(long scaled, double power, double value) {
+        return Double.doubleToRawLongBits(scaled / power) == Double.doubleToRawLongBits(value);
     }
 
     /** Passes {@code count} values, and puts the bits of those in {@code [from, to)} at the front of {@code into}. */

@@ -8,8 +8,12 @@ import java.util.List;
  * @param partRows the most rows in a part that it writes
  */
 record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) {
-    /** The plan, one vector of each kind, their text, and the part's filters. */
-    private static final int WORKER_BYTES_PER_ROW = 112;
+    /** The plan and the part's filters. */
+    private static final int KEY_BYTES_PER_ROW = 20;
+    /** One vector of each kind, and their text. */
+    private static final int STATISTICS_BYTES_PER_ROW = 92;
+    /** Workers take turns at the keys. Without statistics, a second only covers the first's wait for the store. */
+    private static final int MOST_KEY_WORKERS = 2;
     /** Output, read and codec buffers, for blocks of full size. */
     private static final int WORKER_BUFFER_BYTES = 1 << 20;
 
@@ -17,17 +21,21 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
     private static final int ROOMY_INPUT_BYTES = 256 << 10;
 
     static MergeSizing of(List<MaskedRun> inputs, long shareBytes, int mostWorkers) {
+        boolean hasStatistics =
+                inputs.stream().anyMatch(input -> !input.run().streams().isEmpty());
+        int rowBytes = KEY_BYTES_PER_ROW + (hasStatistics ? STATISTICS_BYTES_PER_ROW : 0);
+        int usefulWorkers = hasStatistics ? mostWorkers : Math.min(mostWorkers, MOST_KEY_WORKERS);
         long wantedBytes = inputs.stream().mapToLong(MergeSizing::roomyBytes).sum();
         long inputBytes = Math.min(wantedBytes, inputAllowance(shareBytes));
         long workBytes = allowance(shareBytes) - inputBytes;
-        long affordableBlocks =
-                Math.max(1, (workBytes - WORKER_BUFFER_BYTES) / WORKER_BYTES_PER_ROW / Layout.BLOCK_ROWS);
+        long affordableBlocks = Math.max(1, (workBytes - WORKER_BUFFER_BYTES) / rowBytes / Layout.BLOCK_ROWS);
         long rows = Math.max(1, inputs.stream().mapToLong(MaskedRun::liveRows).sum());
         int partRows = (int) Math.min(Math.min(rows, Layout.PART_ROWS), affordableBlocks * Layout.BLOCK_ROWS);
         long parts = (rows + partRows - 1) / partRows;
-        long workers = Math.max(1, Math.min(Math.min(mostWorkers, parts), workBytes / workerBytes(partRows)));
+        long workers =
+                Math.max(1, Math.min(Math.min(usefulWorkers, parts), workBytes / workerBytes(partRows, rowBytes)));
         // Only a share of under 3 MiB, which no coordinator has, cannot pay for one worker.
-        long totalBytes = Math.min(inputBytes + workers * workerBytes(partRows), allowance(shareBytes));
+        long totalBytes = Math.min(inputBytes + workers * workerBytes(partRows, rowBytes), allowance(shareBytes));
         return new MergeSizing(totalBytes, inputBytes, (int) workers, partRows);
     }
 
@@ -48,8 +56,8 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
         return leastBytes(input) + (ref.isInline() ? 0 : Math.min(ROOMY_INPUT_BYTES, ref.bytes()));
     }
 
-    private static long workerBytes(int partRows) {
+    private static long workerBytes(int partRows, int rowBytes) {
         long buffers = (long) WORKER_BUFFER_BYTES * Math.min(partRows, Layout.BLOCK_ROWS) / Layout.BLOCK_ROWS;
-        return buffers + (long) WORKER_BYTES_PER_ROW * partRows;
+        return buffers + (long) rowBytes * partRows;
     }
 }

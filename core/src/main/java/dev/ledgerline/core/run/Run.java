@@ -1,5 +1,6 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.platform.Cores;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -143,10 +144,16 @@ public final class Run {
      * @param pause runs between slices of the work, such as {@code cores::yieldToUrgent}
      */
     public void verifyChecksums(Runnable pause) {
-        verifier().verifyChecksums(pause);
+        verifier().verifyChecksums(0, 1, pause);
     }
 
-    /** Like {@link #verifyChecksums}, for one part. */
+    /** The same on every core. */
+    public void verifyChecksums(Cores cores) {
+        int readers = Math.min(cores.count(), partCount());
+        cores.forEachBlocking(readers, first -> verifier().verifyChecksums(first, readers, () -> {}));
+    }
+
+    /** Like {@link #verifyChecksums(Runnable)}, for one part. */
     public void verifyPartChecksums(int part) {
         verifier().verifyChecksums(part, () -> {});
     }

@@ -21,12 +21,12 @@ final class RunVerifier {
         this.entries = uncached.entries();
     }
 
-    /** Checks that every byte is as it was written. */
-    void verifyChecksums(Runnable pause) {
-        for (int index = 0; index < run.partCount(); index++) {
+    /** Checks that every byte of every {@code stride}-th part is as it was written. The manifest goes with part 0. */
+    void verifyChecksums(int first, int stride, Runnable pause) {
+        for (int index = first; index < run.partCount(); index += stride) {
             verifyChecksums(index, pause);
         }
-        if (run.hasManifest()) {
+        if (first == 0 && run.hasManifest()) {
             run.streams().forEach(run::bounds);
         }
     }

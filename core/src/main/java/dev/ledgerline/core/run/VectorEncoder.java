@@ -17,6 +17,8 @@ final class VectorEncoder {
     private byte[] bitmap = {};
     private int presentCount;
     private int rowCount;
+    /** Positions in {@link #presentRows}, if packing the values has found them. */
+    private Vector.@Nullable Extremes packedExtremes;
 
     /** Writes rows {@code [0, rows)}. */
     void writeAll(Vector vector, int rows, ByteSink out) {
@@ -35,16 +37,47 @@ final class VectorEncoder {
             presentRows = new int[Math.max(rowCount, presentRows.length * 2)];
             bitmap = new byte[Layout.groups(presentRows.length, Byte.SIZE)];
         }
-        int count = vector.listPresent(order, from, to, presentRows);
-        presentCount = count;
-        if (count > 0 && count < rowCount) {
-            Arrays.fill(bitmap, 0, Layout.groups(rowCount, Byte.SIZE), (byte) 0);
-            for (int i = 0; i < rowCount; i++) {
-                int bit = vector.isPresent(order == null ? from + i : order[from + i]) ? 1 : 0;
-                bitmap[i >>> 3] = (byte) (bitmap[i >>> 3] | bit << (i & 7));
+        Arrays.fill(bitmap, 0, Layout.groups(rowCount, Byte.SIZE), (byte) -1);
+        if (rowCount % Byte.SIZE != 0) {
+            bitmap[rowCount / Byte.SIZE] = (byte) ((1 << rowCount % Byte.SIZE) - 1);
+        }
+        presentCount = order == null ? selectRange(vector, from) : selectOrdered(vector, order, from);
+        return presentCount;
+    }
+
+    private int selectRange(Vector vector, int from) {
+        boolean[] present = vector.present;
+        int[] rows = presentRows;
+        int size = vector.size;
+        int count = 0;
+        for (int row = from, end = from + rowCount; row < end; row++) {
+            if (row < size && present[row]) {
+                rows[count++] = row;
+            } else {
+                markMissing(row - from);
             }
         }
         return count;
+    }
+
+    private int selectOrdered(Vector vector, int[] order, int from) {
+        boolean[] present = vector.present;
+        int[] rows = presentRows;
+        int size = vector.size;
+        int count = 0;
+        for (int i = from, end = from + rowCount; i < end; i++) {
+            int row = order[i];
+            if (row < size && present[row]) {
+                rows[count++] = row;
+            } else {
+                markMissing(i - from);
+            }
+        }
+        return count;
+    }
+
+    private void markMissing(int position) {
+        bitmap[position >>> 3] ^= (byte) (1 << (position & 7));
     }
 
     int[] presentRows() {
@@ -60,27 +93,36 @@ final class VectorEncoder {
         if (presentCount < rowCount) {
             out.write(bitmap, 0, Layout.groups(rowCount, Byte.SIZE));
         }
-        switch (vector.kind()) {
+        packedExtremes = switch (vector.kind()) {
             case LONG -> writeLongs(((LongVector) vector).values, out);
             case DOUBLE -> doubles.write(((DoubleVector) vector).values, presentRows, presentCount, out);
             case INT128 -> {
                 writeLongs(((Int128Vector) vector).highs, out);
                 writeLongs(((Int128Vector) vector).lows, out);
+                yield null;
             }
-            case BYTES -> strings.write((BytesVector) vector, presentRows, presentCount, out);
-        }
+            case BYTES -> {
+                strings.write((BytesVector) vector, presentRows, presentCount, out);
+                yield null;
+            }
+        };
     }
 
     /** Of the rows that were written last, some of which were present. */
     Vector.Extremes extremes(Vector vector) {
+        if (packedExtremes != null) {
+            return new Vector.Extremes(
+                    presentRows[packedExtremes.lowestRow()], presentRows[packedExtremes.highestRow()]);
+        }
         return vector instanceof BytesVector text ? strings.extremes(text) : vector.extremes(presentRows, presentCount);
     }
 
-    private void writeLongs(long[] values, ByteSink out) {
+    private Vector.Extremes writeLongs(long[] values, ByteSink out) {
         long[] chosen = numbers.of(presentCount);
-        for (int i = 0; i < presentCount; i++) {
-            chosen[i] = values[presentRows[i]];
+        int[] rows = presentRows;
+        for (int i = 0, count = presentCount; i < count; i++) {
+            chosen[i] = values[rows[i]];
         }
-        BitPacking.write(chosen, presentCount, out);
+        return BitPacking.write(chosen, presentCount, out);
     }
 }

@@ -5,6 +5,7 @@ import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
@@ -60,10 +61,17 @@ public record Storage(Store store, Runs runs, Resources resources) {
         RunRef merged = RunMerger.merge(
                 oldestFirst, runs, bornSlot, 0, Duplicates.NEWEST_WINS, MemoryBudget.Use.MAINTENANCE, priority);
         if (merged != null) {
-            runs.open(merged)
-                    .verifyChecksums(
-                            priority == Cores.Priority.BACKGROUND ? resources.cores()::yieldToUrgent : () -> {});
+            verify(runs.open(merged), priority);
         }
         return merged;
+    }
+
+    private void verify(Run run, Cores.Priority priority) {
+        Cores cores = resources.cores();
+        if (priority == Cores.Priority.BACKGROUND) {
+            run.verifyChecksums(cores::yieldToUrgent);
+        } else {
+            run.verifyChecksums(cores);
+        }
     }
 }

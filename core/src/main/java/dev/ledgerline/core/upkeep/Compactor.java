@@ -3,6 +3,7 @@ package dev.ledgerline.core.upkeep;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Shelf;
+import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.replay.Relayout;
@@ -35,6 +36,8 @@ public final class Compactor {
     public static final long LARGE_ROWS = 300_000;
 
     private static final int MIN_UNSAVED_DEAD_ROWS = 256;
+    /** A merge of records keeps only one core busy, so with this much memory a full rewrite has it run beside the files'. */
+    private static final long SIDE_BY_SIDE_BYTES = 32 << 20;
 
     public enum Lane {
         SMALL,
@@ -101,29 +104,42 @@ public final class Compactor {
         try {
             checkpointer.checkpointNow();
             TableState start = table.current();
-            List<LiveRun> stored = start.files().runs().stream()
-                    .filter(run -> !run.ref().isInline())
-                    .toList();
-            int maxRows = CompactionPolicy.largestRunRows(start.files().liveFiles());
-            List<List<LiveRun>> windows = CompactionPolicy.windows(stored, LiveRun::liveRows, maxRows);
-            IntConsumer rewrite = i -> require(Adoption.submit(table, mergeFiles(windows.get(i), Cores.Priority.BULK)));
-            if (offers.hasWorkers()) {
-                storage.resources().cores().forEachBlocking(windows.size(), rewrite);
+            List<Runnable> halves = List.of(() -> rewriteFiles(start), () -> rewriteRecords(start));
+            if (storage.resources().memory().shareBytes(MemoryBudget.Use.MAINTENANCE) >= SIDE_BY_SIDE_BYTES) {
+                storage.resources().cores().forEachBlocking(halves.size(), i -> halves.get(i)
+                        .run());
             } else {
-                IntStream.range(0, windows.size()).forEach(rewrite);
-            }
-            for (Shelf shelf : Shelf.values()) {
-                List<DatedRun> records = start.layout().shelf(shelf).stream()
-                        .filter(run -> !run.ref().isInline())
-                        .toList();
-                for (List<DatedRun> window :
-                        CompactionPolicy.everyWindow(shelf, records, start.definition(), table.nowMillis())) {
-                    require(Adoption.submit(table, mergeRecords(shelf, window, Cores.Priority.BULK)));
-                }
+                halves.forEach(Runnable::run);
             }
             return checkpointer.checkpointNow();
         } finally {
             locks.forEach(Lock::unlock);
+        }
+    }
+
+    private void rewriteFiles(TableState start) {
+        List<LiveRun> stored = start.files().runs().stream()
+                .filter(run -> !run.ref().isInline())
+                .toList();
+        int maxRows = CompactionPolicy.largestRunRows(start.files().liveFiles());
+        List<List<LiveRun>> windows = CompactionPolicy.windows(stored, LiveRun::liveRows, maxRows);
+        IntConsumer rewrite = i -> require(Adoption.submit(table, mergeFiles(windows.get(i), Cores.Priority.BULK)));
+        if (offers.hasWorkers()) {
+            storage.resources().cores().forEachBlocking(windows.size(), rewrite);
+        } else {
+            IntStream.range(0, windows.size()).forEach(rewrite);
+        }
+    }
+
+    private void rewriteRecords(TableState start) {
+        for (Shelf shelf : Shelf.values()) {
+            List<DatedRun> records = start.layout().shelf(shelf).stream()
+                    .filter(run -> !run.ref().isInline())
+                    .toList();
+            for (List<DatedRun> window :
+                    CompactionPolicy.everyWindow(shelf, records, start.definition(), table.nowMillis())) {
+                require(Adoption.submit(table, mergeRecords(shelf, window, Cores.Priority.BULK)));
+            }
         }
     }
 
