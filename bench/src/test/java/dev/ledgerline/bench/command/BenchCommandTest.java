@@ -32,7 +32,7 @@ class BenchCommandTest {
     }
 
     @Test
-    void everyRouteOfTheTourIsServed() {
+    void everyRouteOfTheTourIsServed() throws IOException {
         String report = product.output(
                 "bench", "routes", "--files=10k", "--skip=ledgerline (?!describe)", "--scratch=" + folder);
 
