@@ -48,6 +48,13 @@ public final class Cache {
         return entry == null ? null : (T) entry.value();
     }
 
+    /** Like {@link #peek}, but does not count as a use, which costs more than finding the value. */
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+    public <T> @Nullable T glance(Object key) {
+        Entry entry = entries.policy().getIfPresentQuietly(key);
+        return entry == null ? null : (T) entry.value();
+    }
+
     public void put(Object key, Object value, long bytes) {
         entries.put(key, new Entry(value, (int) Math.min(Integer.MAX_VALUE, bytes + ENTRY_OVERHEAD_BYTES)));
     }

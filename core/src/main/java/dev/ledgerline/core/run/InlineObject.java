@@ -53,7 +53,7 @@ final class InlineObject extends RunObject {
 
     @Override
     @Nullable
-    Retained kept(int number) {
+    Retained kept(int number, boolean isUse) {
         @Nullable Retained[] known = kept;
         return number - FOOTER < known.length ? known[number - FOOTER] : null;
     }
@@ -61,7 +61,7 @@ final class InlineObject extends RunObject {
     @Override
     @SuppressWarnings("unchecked")
     <T extends Retained> T keep(int number, Supplier<T> load) {
-        Retained value = kept(number);
+        Retained value = kept(number, true);
         if (value == null) {
             value = load.get();
             @Nullable Retained[] known = kept;

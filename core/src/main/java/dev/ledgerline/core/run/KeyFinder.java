@@ -7,7 +7,10 @@ final class KeyFinder {
     /** Searching the keys for one row costs about as much as trying this many keys in a filter. */
     private static final int PROBES_PER_SEARCH = 32;
 
-    private static final int READS_PER_KEPT_FILTER = 8;
+    private static final int READS_PER_KEPT_FILTER = 4;
+
+    /** So few of the probes are reported to the cache, since there are a thousand in each commit. */
+    private static final int PROBES_PER_USE = 8;
 
     private final Run run;
     private final BytesVector keys;
@@ -24,41 +27,42 @@ final class KeyFinder {
     }
 
     void searchPart(int index, int from, int to) {
-        Part part = run.part(index);
+        PartFilters kept = Part.keptFilters(run.object(index), hashes[from] % PROBES_PER_USE == 0);
+        if (kept == null || to - from > KeyZones.FEW_KEYS) {
+            searchSegments(run.part(index), kept, from, to);
+            return;
+        }
+        for (int key = from; key < to; key++) {
+            if (kept.mayContain(keys, key, hashes[key])) {
+                Part part = run.part(index);
+                lookUp(part, part.segments().zoneOf(keys.data, keys.starts[key], keys.lengths[key]), key);
+            }
+        }
+    }
+
+    private void searchSegments(Part part, @Nullable PartFilters kept, int from, int to) {
+        PartFilters filters = kept == null && isToBeKept(part, hashes[from]) ? part.filters() : kept;
         part.segments().divide(keys, from, to, (segment, first, end) -> {
             if (end - first > part.segmentRows(segment) * PROBES_PER_SEARCH) {
                 searchKeysForRows(part, segment, first, end);
-            } else {
-                searchRowsForKeys(part, segment, first, end);
+                return;
+            }
+            KeyFilter filter = filters == null ? part.passingFilter(segment, filterReader()) : filters.of(segment);
+            for (int key = first; key < end; key++) {
+                if (filter.mayContain(hashes[key])) {
+                    lookUp(part, segment, key);
+                }
             }
         });
-    }
-
-    private void searchRowsForKeys(Part part, int segment, int from, int to) {
-        KeyFilter filter = filter(part, segment, hashes[from]);
-        for (int key = from; key < to; key++) {
-            if (filter.mayContain(hashes[key])) {
-                lookUp(part, segment, key);
-            }
-        }
     }
 
     /**
      * Random paths ask all filters equally often. If they do not all fit the cache, keeping each one that is read would
      * only churn it, so most are asked in place. Where they fit, all are in after a few rounds.
      */
-    private KeyFilter filter(Part part, int segment, long hash) {
-        KeyFilter kept = part.keptFilter(segment);
-        if (kept != null) {
-            return kept;
-        }
-        if (run.ref().isInline() || Hashes.fold(hash + segment) % READS_PER_KEPT_FILTER == 0) {
-            return part.filter(segment);
-        }
-        if (filterReader == null) {
-            filterReader = new SectionReader(0);
-        }
-        return part.passingFilter(segment, filterReader);
+    private boolean isToBeKept(Part part, long hash) {
+        int odds = READS_PER_KEPT_FILTER * part.segments().zones();
+        return run.ref().isInline() || Hashes.fold(hash + part.firstRow()) % odds == 0;
     }
 
     private void lookUp(Part part, int segment, int key) {
@@ -80,6 +84,13 @@ final class KeyFinder {
                 hits.accept(key, entries.row());
             }
         }
+    }
+
+    private SectionReader filterReader() {
+        if (filterReader == null) {
+            filterReader = new SectionReader(0);
+        }
+        return filterReader;
     }
 
     private EntryCursor cursor() {

@@ -5,7 +5,7 @@ import static dev.ledgerline.core.run.Checks.check;
 /** Consecutive ranges of paths, the parts of a run or the segments of a part: each one's first, then the last of all. */
 final class KeyZones implements Retained {
     /** So few keys are cheaper to try in a filter than to compare with the range. */
-    private static final int FEW_KEYS = 16;
+    static final int FEW_KEYS = 16;
 
     private final BytesVector paths;
 

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.run;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -139,13 +140,20 @@ public final class Part {
         return Math.min(Layout.SEGMENT_ROWS, rows() - segment * Layout.SEGMENT_ROWS);
     }
 
-    KeyFilter filter(int segment) {
-        return section(PartSections.filter(segment), KeyFilter::readFrom);
+    PartFilters filters() {
+        return object.keep(PartSections.filter(0), () -> {
+            SectionReader reader = new SectionReader(0);
+            KeyFilter[] filters = new KeyFilter[segments().zones()];
+            Arrays.setAll(
+                    filters,
+                    segment -> object.decode(footer, PartSections.filter(segment), reader, KeyFilter::readFrom));
+            return new PartFilters(filters, segments());
+        });
     }
 
-    @Nullable
-    KeyFilter keptFilter(int segment) {
-        return (KeyFilter) object.kept(PartSections.filter(segment));
+    /** What {@link #filters} has left in the cache, which can be asked without opening the part. */
+    static @Nullable PartFilters keptFilters(RunObject part, boolean isUse) {
+        return (PartFilters) part.kept(PartSections.filter(0), isUse);
     }
 
     /** A filter that lies in the reader's buffer, and is valid until its next use. */

@@ -40,13 +40,13 @@ public final class RunDump {
         RunId id = RunId.ofObject(name);
         String suffix = name.substring(name.lastIndexOf('.') + 1);
         boolean isManifest = suffix.equals(Layout.MANIFEST_SUFFIX);
-        if (id == null || !(isManifest || suffix.matches("\\d{1,7}"))) {
+        if (id == null || !(isManifest || suffix.matches("0|[1-9]\\d{0,6}"))) {
             throw LedgerlineException.badRequest(name + " is not the name of a run's part or manifest.");
         }
         long size = store.size(name);
         int length = footerLength(store, name, size);
         int part = isManifest ? Layout.MANIFEST : Integer.parseInt(suffix);
-        RunObject object = new StoredObject(id, part, name, store, store.location(), null);
+        RunObject object = new StoredObject(id, part, store, store.location(), null);
         Footer footer = object.readFooter(size - length, length);
         RunRef ref = new RunRef(id, footer.rows(), isManifest ? footer.zones() : 1, size, size - length, length, null);
         Run alone = new Run(ref, any -> object);

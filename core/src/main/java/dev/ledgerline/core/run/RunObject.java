@@ -39,8 +39,8 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
     /** What is kept under this number, which is loaded first if need be. */
     abstract <T extends Retained> T keep(int number, Supplier<T> load);
 
-    /** What is kept under this number, without loading it. */
-    abstract @Nullable Retained kept(int number);
+    /** What is kept under this number, without loading it. Only a use helps it to stay. */
+    abstract @Nullable Retained kept(int number, boolean isUse);
 
     final CorruptException corrupt(String problem) {
         return new CorruptException(name(), problem);

@@ -79,7 +79,7 @@ final class RunVerifier {
     }
 
     private void verifySegment(Part part, int segment) {
-        KeyFilter filter = part.filter(segment);
+        KeyFilter filter = part.passingFilter(segment, sections);
         for (int i = 0; i < part.segmentRows(segment); i++) {
             entries.seek(part.segmentFirstRow(segment) + i);
             byte[] path = entries.pathBytes();

@@ -32,10 +32,7 @@ public final class Runs {
         Run inline = ref.inlineRun();
         return inline != null
                 ? inline
-                : new Run(
-                        ref,
-                        part -> new StoredObject(
-                                ref.id(), part, Layout.objectName(ref.id(), part), store, location, resources.cache()));
+                : new Run(ref, part -> new StoredObject(ref.id(), part, store, location, resources.cache()));
     }
 
     /** Begins a run. If it ends within {@code inlineLimitBytes} it is not stored: its reference carries it. */

@@ -10,7 +10,8 @@ final class StoredObject extends RunObject {
     private final Store store;
     private final String location;
     private final @Nullable Cache cache;
-    private final String name;
+    /** Made on first use, which a look-up in the cache does not need. A race does no harm. */
+    private @Nullable String name;
 
     /** With the location, since a copied table has runs of the same names. */
     private record Key(long runHigh, long runLow, int part, int number, String location) {
@@ -30,34 +31,38 @@ final class StoredObject extends RunObject {
         }
     }
 
-    StoredObject(RunId run, int part, String name, Store store, String location, @Nullable Cache cache) {
+    StoredObject(RunId run, int part, Store store, String location, @Nullable Cache cache) {
         super(run, part);
         this.store = store;
         this.location = location;
         this.cache = cache;
-        this.name = name;
     }
 
     @Override
     String name() {
-        return name;
+        String known = name;
+        if (known == null) {
+            known = Layout.objectName(run, part);
+            name = known;
+        }
+        return known;
     }
 
     @Override
     void read(long offset, int length, ByteSink buffer, ByteSource into) {
         buffer.reserve(length + ByteSource.SLACK_BYTES);
-        store.read(name, offset, buffer.bytes, 0, length);
+        store.read(name(), offset, buffer.bytes, 0, length);
         into.wrap(buffer.bytes, 0, length);
     }
 
     @Override
     void distrust() {
-        store.distrust(name);
+        store.distrust(name());
     }
 
     @Override
     void prefetch(long offset, long length) {
-        store.readAhead(name, offset, length);
+        store.readAhead(name(), offset, length);
     }
 
     @Override
@@ -68,7 +73,7 @@ final class StoredObject extends RunObject {
 
     @Override
     RunObject uncached() {
-        return new StoredObject(run, part, name, store, location, null);
+        return new StoredObject(run, part, store, location, null);
     }
 
     @Override
@@ -78,8 +83,8 @@ final class StoredObject extends RunObject {
 
     @Override
     @Nullable
-    Retained kept(int number) {
-        return cache == null ? null : cache.peek(key(number));
+    Retained kept(int number, boolean isUse) {
+        return cache == null ? null : isUse ? cache.peek(key(number)) : cache.glance(key(number));
     }
 
     private Key key(int number) {
