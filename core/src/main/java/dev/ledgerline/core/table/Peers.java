@@ -32,4 +32,9 @@ public interface Peers {
 
     /** Whether the peer answers, and says that it {@link Ledger#canSequence}. */
     boolean isAlive(String address);
+
+    /** The same for a new question, which waits only a moment: a last chance for a peer that has been silent. */
+    default boolean answersPromptly(String address) {
+        return isAlive(address);
+    }
 }

@@ -98,7 +98,8 @@ final class Router {
         if (deposeIfQuiet(silent)) {
             return true;
         }
-        boolean isTheOneCutOff = silence.hasHeard(silent) && reachesWitnessOf(silent);
+        // A third that answers may only mean that this process's own network has been mended, so it is asked again.
+        boolean isTheOneCutOff = silence.hasHeard(silent) && reachesWitnessOf(silent) && !isBack(silent);
         for (int race = 0; race < FENCE_RACES && isTheOneCutOff; race++) {
             TableState state = head.current();
             if (!state.isSequencedBy(silent.term())) {
@@ -107,6 +108,14 @@ final class Router {
             takeOver(state);
         }
         return !head.current().isSequencedBy(silent.term());
+    }
+
+    private boolean isBack(Entry.Fence silent) {
+        boolean answers = peers.answersPromptly(silent.address());
+        if (answers) {
+            silence.heard(silent);
+        }
+        return answers;
     }
 
     /** A process that reaches nobody must assume that the fault is its own. */
@@ -173,7 +182,7 @@ final class Router {
         private Request.Answer forward(Entry.Fence sequencer) {
             if (silence.isOf(sequencer) && !peers.isAlive(sequencer.address())) {
                 // It may hear this process without being heard, and each request sent would keep its log moving.
-                throw depose(sequencer)
+                throw depose(sequencer) || !silence.isOf(sequencer)
                         ? new NotSequencerException()
                         : LedgerlineException.busy(
                                 "The table's sequencer does not answer this coordinator. Nothing was written. Try another.");

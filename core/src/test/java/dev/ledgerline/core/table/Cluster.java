@@ -108,6 +108,7 @@ final class Cluster implements AutoCloseable {
         final Ledger ledger;
         Link link = Delivery::arrive;
         boolean hearsPings = true;
+        boolean isMendedJustInTime;
 
         private final String address;
 
@@ -198,6 +199,14 @@ final class Cluster implements AutoCloseable {
         @Override
         public boolean isAlive(String peer) {
             return hearsPings;
+        }
+
+        @Override
+        public boolean answersPromptly(String peer) {
+            if (isMendedJustInTime) {
+                link = Delivery::arrive;
+            }
+            return isMendedJustInTime;
         }
     }
 }

@@ -55,6 +55,25 @@ class LivenessTest {
         }
     }
 
+    @Test
+    void aCoordinatorWhoseOwnNetworkIsMendedLeavesAWorkingSequencerAlone() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node first = cluster.start("first");
+            Cluster.Node mended = cluster.start("mended");
+            first.append(1);
+            mended.append(1);
+            witness(cluster);
+
+            mended.link = CUT;
+            mended.isMendedJustInTime = true;
+            writeWhileWatched(cluster, mended, first);
+
+            assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> mended.send(Edit.add("b", 1), CommitOptions.NONE));
+            assertThat(mended.send(Edit.add("b", 1), CommitOptions.NONE)).isEqualTo(4);
+            assertThat(mended.table().describe(At.newest()).sequencer()).isEqualTo("first");
+        }
+    }
+
     private static void witness(Cluster cluster) {
         Cluster.Node third = cluster.start("third");
         third.version();

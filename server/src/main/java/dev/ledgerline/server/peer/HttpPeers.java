@@ -41,10 +41,14 @@ public final class HttpPeers implements Peers, AutoCloseable {
     /** Below the listener's, so that a call is never sent on a connection that the peer is just closing. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Longer than a collection or one lost packet, and short enough for a takeover within three seconds. */
+    private static final Duration SILENCE = Duration.ofSeconds(1);
+
     private final String self;
     private final @Nullable Tokens tokens;
     private final HttpClient http = new HttpClient();
-    private final Pings pings = new Pings(http);
+    private final Pings pings = new Pings(http, SILENCE);
+    private final Pings lastChances = new Pings(http, Pings.INTERVAL);
 
     /** With up to {@code callers} threads calling at once, there is always a connection left for a ping. */
     public HttpPeers(String self, @Nullable Tokens tokens, @Nullable SSLContext tls, int callers) {
@@ -92,6 +96,12 @@ public final class HttpPeers implements Peers, AutoCloseable {
     public boolean isAlive(String address) {
         start();
         return pings.answer(address).join();
+    }
+
+    @Override
+    public boolean answersPromptly(String address) {
+        start();
+        return lastChances.answer(address).join();
     }
 
     private ContentResponse await(String address, Request request, CompletableFuture<ContentResponse> reply) {

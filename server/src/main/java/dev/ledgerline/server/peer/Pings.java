@@ -11,10 +11,8 @@ import org.eclipse.jetty.client.HttpClient;
 final class Pings {
     static final Duration INTERVAL = Duration.ofMillis(250);
 
-    /** Longer than a collection or one lost packet, and short enough for a takeover within three seconds. */
-    private static final Duration SILENCE = Duration.ofSeconds(1);
-
     private final HttpClient http;
+    private final Duration patience;
     private final Map<String, Ping> recent = new HashMap<>();
 
     private record Ping(long sentNanos, CompletableFuture<Boolean> answered) {
@@ -23,11 +21,12 @@ final class Pings {
         }
     }
 
-    Pings(HttpClient http) {
+    Pings(HttpClient http, Duration patience) {
+        this.patience = patience;
         this.http = http;
     }
 
-    /** Completes within a second, and never exceptionally. */
+    /** Completes within the patience, and never exceptionally. */
     synchronized CompletableFuture<Boolean> answer(String address) {
         recent.values().removeIf(Ping::isStale);
         return recent.computeIfAbsent(address, this::send).answered;
@@ -36,7 +35,7 @@ final class Pings {
     private Ping send(String address) {
         CompletableFuture<Boolean> answered = new CompletableFuture<>();
         http.newRequest(address + PeerRoutes.PING)
-                .timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .timeout(patience.toMillis(), TimeUnit.MILLISECONDS)
                 .send(result -> answered.complete(
                         result.isSucceeded() && result.getResponse().getStatus() == 204));
         return new Ping(System.nanoTime(), answered);
