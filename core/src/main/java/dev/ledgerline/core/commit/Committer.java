@@ -19,9 +19,7 @@ import dev.ledgerline.core.snapshot.Resolution;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.upkeep.Checkpointer;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,19 +31,14 @@ public final class Committer {
     private static final int QUICK_VERSIONS = 16;
     private static final int MAX_APPS = 10_000;
 
-    /** Longer than this, and those who have the turns are waiting for the store, not computing. */
-    private static final Duration LONGEST_TURN_WAIT = Duration.ofMillis(50);
-
     private final TableLog table;
     private final Planner planner;
     private final Checkpointer checkpointer;
-    private final Semaphore lookUps;
 
     public Committer(TableLog table, Planner planner, Checkpointer checkpointer) {
         this.table = table;
         this.planner = planner;
         this.checkpointer = checkpointer;
-        this.lookUps = new Semaphore(table.storage().resources().cores().count());
     }
 
     /**
@@ -89,7 +82,7 @@ public final class Committer {
                 return;
             }
             checkpointer.relieve();
-            lookUpInTurn(recent);
+            resolution.prepare(recent.files());
             isClaimed(recent);
             try {
                 singleUse.advance(table.head().peek());
@@ -99,19 +92,6 @@ public final class Committer {
                     throw e;
                 }
                 expired = e;
-            }
-        }
-
-        /** A hundred threads that all computed at once would starve the checkpoints, and the slot that they wait for. */
-        private void lookUpInTurn(TableState recent) {
-            boolean hasTurn = resolution.probesLeft(recent.files()) <= QUICK_PROBES
-                    && table.storage().platform().acquire(lookUps, LONGEST_TURN_WAIT);
-            try {
-                resolution.prepare(recent.files());
-            } finally {
-                if (hasTurn) {
-                    lookUps.release();
-                }
             }
         }
 
