@@ -22,7 +22,7 @@ class PartFiltersTest {
             strings = {"", "a,b", "day=1/a-long-folder/,day=2/a-long-folder/,day=3/", "\0,\0\0\0\0\0\0\0\0\0\0,\377"})
     void keptFiltersFindEveryPathAndNoOther(String folders) {
         Random random = new Random(folders.length());
-        String[] choices = folders.split(",");
+        String[] choices = folders.split(",", -1);
         TreeSet<String> sorted = new TreeSet<>(List.of(choices[0] + "0"));
         while (sorted.size() < 70_000) {
             sorted.add(choices[random.nextInt(choices.length)]
