@@ -47,10 +47,10 @@ final class DriveCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Tokens tokens = Tokens.from(tokenFile);
-        List<ReportedUsage> gauges = coordinators.stream()
-                .map(url -> new ReportedUsage(url, tokens.read()))
-                .toList();
         try (Recorder recorder = new Recorder(history)) {
+            List<ReportedUsage> gauges = coordinators.stream()
+                    .map(url -> new ReportedUsage(url, tokens.read(), recorder))
+                    .toList();
             Crowd sampling = new Crowd();
             gauges.forEach(gauge -> sampling.add(500, gauge::sample));
             try {

@@ -7,9 +7,12 @@ import dev.ledgerline.check.judge.Verdict;
 import dev.ledgerline.check.load.Crowd;
 import dev.ledgerline.check.load.Load;
 import dev.ledgerline.check.load.LoadOptions;
-import dev.ledgerline.check.process.Limits;
+import dev.ledgerline.check.load.Target;
+import dev.ledgerline.check.process.ClusterOptions;
 import dev.ledgerline.check.process.LocalCluster;
+import dev.ledgerline.check.process.ReportedUsage;
 import dev.ledgerline.check.process.Saboteur;
+import dev.ledgerline.check.rows.RowLoad;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +23,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "local", description = "Start three coordinators, record the load while harming them, and judge it.")
+@Command(name = "local", description = "Start a cluster, record the load while harming it, and judge it.")
 final class LocalCommand implements Callable<Integer> {
     private static final String TABLE = "checked";
 
@@ -28,10 +31,7 @@ final class LocalCommand implements Callable<Integer> {
     LoadOptions load = new LoadOptions();
 
     @Mixin
-    Limits limits = new Limits();
-
-    @Option(names = "--launcher", description = "The ledgerline command to test (${DEFAULT-VALUE}).")
-    Path launcher = Path.of(System.getProperty("check.launcher", "ledgerline"));
+    ClusterOptions options = new ClusterOptions();
 
     @Option(
             names = "--directory",
@@ -47,14 +47,19 @@ final class LocalCommand implements Callable<Integer> {
         Path directory = Files.createTempDirectory(Files.createDirectories(parent), "ledgerline-check-");
         Path history = directory.resolve("history.jsonl");
         System.err.println("Recording in " + history);
-        try (LocalCluster cluster = new LocalCluster(directory, limits);
+        try (LocalCluster cluster = new LocalCluster(directory, options);
                 Recorder recorder = new Recorder(history)) {
-            cluster.start(launcher, 3);
+            cluster.start(3, 2);
+            Target target = cluster.target(TABLE);
             Crowd sampling = new Crowd();
             sampling.add(50, cluster::sample);
+            for (String url : target.coordinators()) {
+                sampling.add(250, new ReportedUsage(url, target.tokens().read(), recorder)::sample);
+            }
+            Saboteur saboteur = new Saboteur(cluster, TABLE, recorder, new Random(load.seed()));
+            RowLoad rows = new RowLoad(cluster, recorder, new Random(load.seed()));
             try {
-                new Load(load, cluster.target(TABLE), recorder)
-                        .run(new Saboteur(cluster, TABLE, recorder, new Random(load.seed())));
+                new Load(load, target, recorder).run(rows.during(saboteur, load.retention()));
             } finally {
                 sampling.stop();
             }

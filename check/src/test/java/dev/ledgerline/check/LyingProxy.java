@@ -69,6 +69,11 @@ final class LyingProxy implements AutoCloseable {
     private void handle(HttpExchange exchange) throws IOException {
         String route = exchange.getRequestURI().toString();
         String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+        if (exchange.getRequestHeaders().containsKey("Accept")) {
+            HttpResponse<byte[]> arrow = forward(exchange, route, body, List.of("Authorization", "Accept"));
+            reply(exchange, arrow.statusCode(), arrow.body());
+            return;
+        }
         boolean keyedAppend =
                 route.endsWith("/commits") && isNewKey(exchange) && body.lines().count() == 1;
         boolean newestPlan = route.contains("/files?") && !route.contains("version=");
@@ -83,16 +88,14 @@ final class LyingProxy implements AutoCloseable {
         if (newestPlan && isTimeFor(Lie.STALE_READ)) {
             route += "&version=1";
         }
-        HttpResponse<String> response = forward(exchange, route, body, List.of("Authorization", "Idempotency-Key"));
+        HttpResponse<byte[]> response = forward(exchange, route, body, List.of("Authorization", "Idempotency-Key"));
         if (route.endsWith("/commits") && response.statusCode() == 200) {
             newestVersion.accumulateAndGet(
                     new ObjectMapper().readTree(response.body()).path("version").asLong(), Math::max);
         }
-        boolean renames = newestPlan && response.body().contains(".parquet") && isTimeFor(Lie.WRONG_FILE);
-        reply(
-                exchange,
-                response.statusCode(),
-                renames ? response.body().replaceFirst("\\.parquet", ".orc") : response.body());
+        String text = new String(response.body(), StandardCharsets.UTF_8);
+        boolean renames = newestPlan && text.contains(".parquet") && isTimeFor(Lie.WRONG_FILE);
+        reply(exchange, response.statusCode(), renames ? text.replaceFirst("\\.parquet", ".orc") : text);
     }
 
     private boolean isNewKey(HttpExchange exchange) {
@@ -104,7 +107,7 @@ final class LyingProxy implements AutoCloseable {
         return lie == candidate && newestVersion.get() >= FIRST_VERSION_TO_LIE_AT && !hasLied.getAndSet(true);
     }
 
-    private HttpResponse<String> forward(HttpExchange exchange, String route, String body, List<String> headers) {
+    private HttpResponse<byte[]> forward(HttpExchange exchange, String route, String body, List<String> headers) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(coordinator + route))
                 .method(exchange.getRequestMethod(), BodyPublishers.ofString(body));
         for (String header : headers) {
@@ -112,11 +115,14 @@ final class LyingProxy implements AutoCloseable {
                     .getOrDefault(header, List.of())
                     .forEach(value -> request.header(header, value));
         }
-        return http.sendAsync(request.build(), BodyHandlers.ofString()).join();
+        return http.sendAsync(request.build(), BodyHandlers.ofByteArray()).join();
     }
 
     private static void reply(HttpExchange exchange, int status, String body) throws IOException {
-        byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+        reply(exchange, status, body.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static void reply(HttpExchange exchange, int status, byte[] bytes) throws IOException {
         exchange.sendResponseHeaders(status, bytes.length == 0 ? -1 : bytes.length);
         exchange.getResponseBody().write(bytes);
         exchange.close();

@@ -11,7 +11,7 @@ import dev.ledgerline.check.judge.Verdict;
 import dev.ledgerline.check.load.Load;
 import dev.ledgerline.check.load.LoadOptions;
 import dev.ledgerline.check.load.Target;
-import dev.ledgerline.check.process.Limits;
+import dev.ledgerline.check.process.ClusterOptions;
 import dev.ledgerline.check.process.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,8 +30,9 @@ class PlantedFaultsTest {
 
     @BeforeAll
     static void startCoordinator() throws Exception {
-        cluster = new LocalCluster(directory, new Limits());
-        cluster.start(Path.of("../ledgerline").toAbsolutePath(), 1);
+        cluster = new LocalCluster(
+                directory, CommandLine.populateCommand(new ClusterOptions(), "--launcher=../ledgerline"));
+        cluster.start(1, 0);
     }
 
     @AfterAll

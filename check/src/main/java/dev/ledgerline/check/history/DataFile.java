@@ -8,10 +8,16 @@ import java.time.LocalDate;
  */
 public record DataFile(String path, long size) {
     public static final int DAYS = 16;
-    public static final int SHIPMENTS = 1_000_000;
 
     /** Paths under this folder are added again after their removal, and have no data file. */
     public static final String REVIVED_FOLDER = "revived/";
+
+    /** Large batches go under this folder, in a hashed layout, and have no data files either. */
+    public static final String BULK_FOLDER = "bulk/";
+
+    public static boolean hasDataFile(String path) {
+        return !path.startsWith(REVIVED_FOLDER) && !path.startsWith(BULK_FOLDER);
+    }
 
     public static LocalDate date(int day) {
         return LocalDate.of(2026, 12, 1).plusDays(day);
@@ -22,15 +28,12 @@ public record DataFile(String path, long size) {
     }
 
     public boolean hasStatistics() {
-        return Math.floorMod(mix(size + 1), 2000) != 0;
+        return draw(-1, 2000) != 0;
     }
 
-    public long firstShipment() {
-        return Math.floorMod(mix(size), SHIPMENTS);
-    }
-
-    public long lastShipment() {
-        return firstShipment() + size % 499;
+    /** A number below {@code bound} that follows from the size, and is unrelated to that for another {@code purpose}. */
+    long draw(int purpose, int bound) {
+        return Math.floorMod(mix(mix(size) + purpose), bound);
     }
 
     /** The sum of these over a plan stands for the plan, in any order. */

@@ -2,17 +2,29 @@ package dev.ledgerline.check.history;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.ledgerline.check.history.RowWork.Row;
+import java.time.Duration;
 import java.util.List;
 
 /** One line of a history. Times are microseconds since 1970, counted on the client's monotonic clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 @JsonSubTypes({
-    @JsonSubTypes.Type(Event.Setup.class), @JsonSubTypes.Type(Event.Proposal.class),
-            @JsonSubTypes.Type(Event.Call.class), @JsonSubTypes.Type(Event.Logged.class),
-    @JsonSubTypes.Type(Event.Merge.class), @JsonSubTypes.Type(Event.Vacuumed.class),
-            @JsonSubTypes.Type(Event.Survey.class), @JsonSubTypes.Type(Event.Wait.class),
-    @JsonSubTypes.Type(Event.Fault.class), @JsonSubTypes.Type(Event.Usage.class),
-            @JsonSubTypes.Type(Event.Malformed.class)
+    @JsonSubTypes.Type(Event.Setup.class),
+    @JsonSubTypes.Type(Event.Proposal.class),
+    @JsonSubTypes.Type(Event.Call.class),
+    @JsonSubTypes.Type(Event.Logged.class),
+    @JsonSubTypes.Type(Event.Merge.class),
+    @JsonSubTypes.Type(Event.Vacuumed.class),
+    @JsonSubTypes.Type(Event.Survey.class),
+    @JsonSubTypes.Type(Event.Wait.class),
+    @JsonSubTypes.Type(Event.Fault.class),
+    @JsonSubTypes.Type(Event.Usage.class),
+    @JsonSubTypes.Type(Event.Malformed.class),
+    @JsonSubTypes.Type(Event.Assembled.class),
+    @JsonSubTypes.Type(Event.Reached.class),
+    @JsonSubTypes.Type(Event.Command.class),
+    @JsonSubTypes.Type(Event.RowVersion.class),
+    @JsonSubTypes.Type(Event.Gone.class)
 })
 public sealed interface Event {
     record Setup(long time, long retentionMicros) implements Event {}
@@ -45,6 +57,35 @@ public sealed interface Event {
 
     /** A reply that is wrong on its face. */
     record Malformed(String coordinator, long time, String what) implements Event {}
+
+    /** A plan that was put together from its splits, or only counted. */
+    record Assembled(Question question, Answer answer) implements Event {}
+
+    /** A sign that the load made the product use one of its mechanisms. */
+    record Reached(String mechanism) implements Event {}
+
+    /** One run of a command on the table of real rows, with its exit status and the version and rows that it printed. */
+    record Command(long start, long end, RowWork work, int status, long version, List<Row> found, String said)
+            implements Event {
+        /** The status of a command that the check killed. */
+        public static final int KILLED = -1;
+
+        /** The check abandons a merge that stays open for this long, taking its command for dead. */
+        public static final Duration ABANDONED_AFTER = Duration.ofSeconds(10);
+
+        @Override
+        public String toString() {
+            return "%s %s from %d to %d, exit status %d: %s"
+                    .formatted(work.verb(), work.author(), start, end, status, said);
+        }
+    }
+
+    /** A version of the table of real rows, with the time that its log states. */
+    record RowVersion(long version, long time, String author, List<String> adds, List<String> removes)
+            implements Event {}
+
+    /** When a committed file of real rows was first missed in the store. */
+    record Gone(long time, String path) implements Event {}
 
     enum Resource {
         MEMORY,

@@ -9,6 +9,9 @@ package dev.ledgerline.check.history;
 public record Question(Kind kind, String subject, int task, long version, Condition condition) {
     public static final int NONE = -1;
 
+    /** The subject of a plan that is asked for as Arrow batches. */
+    public static final String ARROW = "arrow";
+
     public enum Kind {
         COMMIT,
         /** A commit under a key that other actions have used. */
@@ -16,6 +19,9 @@ public record Question(Kind kind, String subject, int task, long version, Condit
         /** A commit with no token, or with one that only allows reading. */
         COMMIT_WITHOUT_RIGHT,
         PLAN,
+        SPLIT,
+        READ_SPLIT,
+        EXPLAIN,
         DESCRIBE,
         CHANGES,
         /** Changes that stop at a given version. */

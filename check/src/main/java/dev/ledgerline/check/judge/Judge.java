@@ -3,6 +3,7 @@ package dev.ledgerline.check.judge;
 import dev.ledgerline.check.history.Event.Call;
 import dev.ledgerline.check.history.Event.Fault;
 import dev.ledgerline.check.history.Event.Logged;
+import dev.ledgerline.check.history.Event.Reached;
 import dev.ledgerline.check.history.Event.Resource;
 import dev.ledgerline.check.history.Event.Usage;
 import dev.ledgerline.check.history.History;
@@ -29,6 +30,7 @@ public final class Judge {
             MergeRules.checkAll(run);
             new VacuumRules(run).check();
         }
+        new RowRules(history, verdict).check();
         new ServiceRules(run).check();
         return verdict;
     }
@@ -54,6 +56,11 @@ public final class Judge {
                     .note("  %-21s %s"
                             .formatted(kind.name().toLowerCase(Locale.ROOT).replace('_', ' '), codes));
         }
+        run.verdict()
+                .note("Mechanisms seen at work: "
+                        + history.all(Reached.class).stream()
+                                .collect(Collectors.groupingBy(
+                                        Reached::mechanism, TreeMap::new, Collectors.counting())));
         for (Resource resource : Resource.values()) {
             history.all(Usage.class).stream()
                     .filter(usage -> usage.resource() == resource)

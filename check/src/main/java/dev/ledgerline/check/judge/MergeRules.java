@@ -54,8 +54,7 @@ final class MergeRules {
         this.results = results;
         this.uploads = uploads;
         this.calls = calls;
-        long version = merge.readVersion();
-        planned = Replay.plan(run.replay().between(version, version), version, merge.condition());
+        planned = run.replay().plan(merge.readVersion(), merge.condition());
     }
 
     private void check() {

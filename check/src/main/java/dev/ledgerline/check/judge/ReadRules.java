@@ -2,16 +2,14 @@ package dev.ledgerline.check.judge;
 
 import dev.ledgerline.check.history.Answer;
 import dev.ledgerline.check.history.DataFile;
+import dev.ledgerline.check.history.Event.Assembled;
 import dev.ledgerline.check.history.Event.Call;
 import dev.ledgerline.check.history.Question;
 import dev.ledgerline.check.history.Question.Kind;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The promises about what reads give, and how new it is. */
 record ReadRules(Case run) {
-    private static final int READS_PER_BATCH = 100;
 
     /** The manual does not say how soon a version expires. It has to once twice the retention has passed. */
     private static final int LATEST_EXPIRY_IN_RETENTIONS = 2;
@@ -19,18 +17,12 @@ record ReadRules(Case run) {
     void check() {
         run.history().all(Call.class).forEach(this::checkFreshness);
         run.history()
-                .calls(Kind.PLAN, Kind.CHANGES, Kind.PAST_CHANGES, Kind.DESCRIBE)
+                .calls(Kind.PLAN, Kind.READ_SPLIT, Kind.EXPLAIN, Kind.CHANGES, Kind.PAST_CHANGES, Kind.DESCRIBE)
                 .forEach(this::checkRetention);
-        List<Call> reads = run.history().calls(Kind.PLAN, Kind.DESCRIBE).stream()
-                .filter(call ->
-                        call.answer().succeeded() && run.covers(call.answer().version()))
-                .sorted(Comparator.comparingLong(call -> call.answer().version()))
-                .toList();
-        IntStream.iterate(0, first -> first < reads.size(), first -> first + READS_PER_BATCH)
-                .boxed()
-                .toList()
-                .parallelStream()
-                .forEach(first -> checkContents(reads.subList(first, Math.min(reads.size(), first + READS_PER_BATCH))));
+        run.history().calls(Kind.PLAN, Kind.SPLIT, Kind.DESCRIBE).parallelStream()
+                .forEach(call -> checkContents(call.question(), call.answer(), call));
+        run.history().all(Assembled.class).parallelStream()
+                .forEach(plan -> checkContents(plan.question(), plan.answer(), plan));
     }
 
     private void checkFreshness(Call call) {
@@ -39,7 +31,7 @@ record ReadRules(Case run) {
         boolean atNewest =
                 switch (call.question().kind()) {
                     case PLAN -> call.question().version() == Question.NONE;
-                    case DESCRIBE, CHANGES, OPEN_MERGE -> true;
+                    case SPLIT, DESCRIBE, CHANGES, OPEN_MERGE -> true;
                     default -> false;
                 };
         if ((atNewest && answer.succeeded()) || (answer.status() == 409 && answer.version() != Question.NONE)) {
@@ -67,26 +59,18 @@ record ReadRules(Case run) {
         }
     }
 
-    /** Reads of nearby versions share one pass over the whole replay. */
-    private void checkContents(List<Call> batch) {
-        List<Replay.Life> candidates = run.replay()
-                .between(
-                        batch.get(0).answer().version(),
-                        batch.get(batch.size() - 1).answer().version());
-        for (Call call : batch) {
-            Question question = call.question();
-            Answer answer = call.answer();
-            List<DataFile> expected = Replay.plan(candidates, answer.version(), question.condition());
-            boolean rightVersion = question.version() == Question.NONE || question.version() == answer.version();
-            boolean rightFiles = question.kind() == Kind.DESCRIBE
-                    || expected.stream().mapToLong(DataFile::digest).sum() == answer.digest();
-            run.expect(
-                    Promise.EXACT_READS,
-                    rightVersion && rightFiles && expected.size() == answer.files(),
-                    "the replay has",
-                    expected.size(),
-                    "files for",
-                    call);
+    private void checkContents(Question question, Answer answer, Object read) {
+        if (!answer.succeeded() || !run.covers(answer.version())) {
+            return;
         }
+        boolean right = question.version() == Question.NONE || question.version() == answer.version();
+        long files = run.replay().liveFiles(answer.version());
+        if (question.kind() != Kind.DESCRIBE) {
+            List<DataFile> expected = run.replay().plan(answer.version(), question.condition());
+            files = expected.size();
+            right &= question.kind() != Kind.PLAN
+                    || expected.stream().mapToLong(DataFile::digest).sum() == answer.digest();
+        }
+        run.expect(Promise.EXACT_READS, right && files == answer.files(), "the replay has", files, "files for", read);
     }
 }

@@ -9,7 +9,8 @@ import java.util.Map;
 
 /** The log played from its start: every entry, with the versions in which it was live. */
 final class Replay {
-    private final List<Life> lives = new ArrayList<>();
+    private final Lives lives;
+    private final long[] liveFiles;
     private final Map<String, List<Life>> livesByPath = new HashMap<>();
 
     /** Live from version {@code born} up to, but not in, version {@code ended}. */
@@ -30,7 +31,10 @@ final class Replay {
     }
 
     Replay(Log log, Verdict verdict) {
-        for (long version = 1; version <= log.newest(); version++) {
+        List<Life> all = new ArrayList<>();
+        liveFiles = new long[(int) log.newest() + 1];
+        for (int version = 1; version <= log.newest(); version++) {
+            liveFiles[version] = liveFiles[version - 1] + log.at(version).adds().size();
             for (String path : log.at(version).removes()) {
                 verdict.expect(
                         Promise.CONFLICTS,
@@ -44,19 +48,21 @@ final class Replay {
             for (DataFile file : log.at(version).adds()) {
                 end(file.path(), version, false);
                 Life life = new Life(file, version);
-                lives.add(life);
+                all.add(life);
                 livesByPath
                         .computeIfAbsent(file.path(), path -> new ArrayList<>(1))
                         .add(life);
             }
         }
+        lives = new Lives(all);
     }
 
-    private boolean end(String path, long version, boolean removed) {
+    private boolean end(String path, int version, boolean removed) {
         for (Life life : livesOf(path)) {
             if (life.liveAt(version)) {
                 life.ended = version;
                 life.removed = removed;
+                liveFiles[version]--;
                 return true;
             }
         }
@@ -72,17 +78,11 @@ final class Replay {
         return livesOf(path).stream().anyMatch(life -> life.liveAt(version));
     }
 
-    /** The entries that are live in any of these versions. */
-    List<Life> between(long first, long last) {
-        return lives.stream()
-                .filter(life -> life.born <= last && life.ended > first)
-                .toList();
+    long liveFiles(long version) {
+        return liveFiles[(int) version];
     }
 
-    static List<DataFile> plan(List<Life> candidates, long version, Condition condition) {
-        return candidates.stream()
-                .filter(life -> life.liveAt(version) && condition.mayMatch(life.file))
-                .map(life -> life.file)
-                .toList();
+    List<DataFile> plan(long version, Condition condition) {
+        return lives.plan(version, condition);
     }
 }

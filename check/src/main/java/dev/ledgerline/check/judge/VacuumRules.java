@@ -17,7 +17,7 @@ record VacuumRules(Case run) {
             Set<String> missing = new HashSet<>(survey.missing());
             vacuums.stream()
                     .flatMap(vacuum -> vacuum.paths().stream())
-                    .filter(path -> !path.startsWith(DataFile.REVIVED_FOLDER))
+                    .filter(DataFile::hasDataFile)
                     .forEach(path -> run.expect(
                             Promise.VACUUM, missing.contains(path), path, "was listed as deleted, and is still there"));
         }

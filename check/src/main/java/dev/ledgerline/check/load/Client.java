@@ -135,15 +135,18 @@ final class Client {
         if (!request.key().isEmpty()) {
             builder.header("Idempotency-Key", request.key());
         }
+        if (request.asksForArrow()) {
+            builder.header("Accept", ArrowPlan.MEDIA_TYPE);
+        }
         Future<HttpResponse<byte[]>> pending = http.sendAsync(builder.build(), BodyHandlers.ofByteArray());
         try {
             HttpResponse<byte[]> response = pending.get(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-            return Reply.parse(request.question().kind(), response.statusCode(), response.body());
+            return Reply.parse(request, response.statusCode(), response.body());
         } catch (ExecutionException | TimeoutException e) {
             pending.cancel(true);
             return Reply.none(e.toString());
         } catch (IOException e) {
-            recorder.add(new Malformed(url, recorder.now(), request.route() + ": a whole reply is not JSON: " + e));
+            recorder.add(new Malformed(url, recorder.now(), request.route() + ": a whole reply cannot be read: " + e));
             return Reply.none(e.toString());
         }
     }

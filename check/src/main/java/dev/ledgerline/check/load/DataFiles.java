@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -17,6 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
 final class DataFiles {
     /** Days below this belong to merges and packing. Writers append there, but remove nothing. */
     static final int MERGED_DAYS = 4;
+
+    private static final int MOST_WITH_DATA_FILES = 10_000;
 
     private final AtomicLong serial = new AtomicLong(1);
     private final Queue<String> written = new ConcurrentLinkedQueue<>();
@@ -30,8 +33,11 @@ final class DataFiles {
         List<DataFile> files = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             long size = nextSize(day);
-            String path = "event_date=" + DataFile.date(day) + "/" + Long.toHexString(Long.reverse(size)) + ".parquet";
-            folder.ifPresent(root -> write(root, path));
+            String name = Long.toHexString(Long.reverse(size)) + ".parquet";
+            String path = count > MOST_WITH_DATA_FILES
+                    ? DataFile.BULK_FOLDER + Integer.toHexString(name.hashCode() & 0xff) + "/" + name
+                    : "event_date=" + DataFile.date(day) + "/" + name;
+            folder.filter(root -> DataFile.hasDataFile(path)).ifPresent(root -> write(root, path));
             files.add(new DataFile(path, size));
         }
         return files;
@@ -40,6 +46,11 @@ final class DataFiles {
     /** Another entry under a path that has had one. */
     DataFile again(String path, int day) {
         return new DataFile(path, nextSize(day));
+    }
+
+    /** Has the bounds of some entry that was made so far. */
+    DataFile sample(Random random) {
+        return new DataFile("", random.nextLong(serial.get() * DataFile.DAYS));
     }
 
     Optional<List<String>> missing() {

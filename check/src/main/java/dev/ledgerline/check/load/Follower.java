@@ -6,7 +6,6 @@ import dev.ledgerline.check.history.Answer;
 import dev.ledgerline.check.history.Event.Logged;
 import dev.ledgerline.check.history.Question;
 import dev.ledgerline.check.history.Question.Kind;
-import java.util.List;
 
 /** Copies the log from the change feed while it is still retained. Used by one thread. */
 final class Follower {
@@ -53,27 +52,18 @@ final class Follower {
         String route = "/changes?from=" + from + (to == Question.NONE ? "" : "&to=" + to);
         Reply reply = table.client()
                 .untilSettled(new Request(question, "GET", route, table.tokens().read()), coordinator);
-        recordVersions(reply.lines());
+        reply.body().sections().forEach(this::recordVersion);
         return reply.answer();
     }
 
-    private void recordVersions(List<JsonNode> lines) {
-        int first = 0;
-        for (int next = 1; next < lines.size(); next++) {
-            if (lines.get(next).has("commit") || lines.get(next).has("end")) {
-                JsonNode commit = lines.get(first).path("commit");
-                List<JsonNode> body = lines.subList(first + 1, next);
-                Actions actions = new Actions(
-                        Reply.files(body),
-                        Reply.removes(body),
-                        commit.path("dataChange").asBoolean());
-                table.recorder()
-                        .add(new Logged(
-                                "follower " + coordinator,
-                                commit.path("version").asLong(),
-                                actions));
-                first = next;
-            }
+    private void recordVersion(Body.Section section) {
+        JsonNode commit = section.heading().path("commit");
+        if (!commit.isMissingNode()) {
+            Actions actions = new Actions(
+                    section.adds(), section.removes(), commit.path("dataChange").asBoolean());
+            table.recorder()
+                    .add(new Logged(
+                            "follower " + coordinator, commit.path("version").asLong(), actions));
         }
     }
 }

@@ -18,6 +18,10 @@ import java.util.stream.IntStream;
 /** The whole load: fills a new table, works it from many clients, and reads it back from every coordinator. */
 public final class Load {
     private static final int ANALYSTS = 20;
+    private static final int LEAST_BULK_FILES = 5_000;
+
+    /** A table of up to this many files is sent and read in one piece, and a larger one day by day. */
+    private static final int MOST_FILES_AT_ONCE = 500_000;
 
     private final LoadOptions options;
     private final int coordinators;
@@ -37,7 +41,7 @@ public final class Load {
         coordinators = target.coordinators().size();
         table = new Table(new Client(target, recorder), recorder, target.tokens(), new DataFiles(target));
         random = new Random(options.seed);
-        operator = new Operator(table, random);
+        operator = new Operator(table, random, Math.max(LEAST_BULK_FILES, options.files / 20));
         gapFiller = new Follower(table, coordinators);
         followers = IntStream.range(0, coordinators)
                 .mapToObj(number -> new Follower(table, number))
@@ -45,15 +49,15 @@ public final class Load {
     }
 
     public void run(Trouble trouble) throws IOException, InterruptedException {
-        Duration retention = Duration.ofSeconds(options.retentionSeconds);
+        Duration retention = options.retention();
         table.recorder().add(new Setup(table.recorder().now(), retention.toMillis() * 1000));
         table.client().createTable(retention);
         Crowd following = new Crowd();
         Crowd working = new Crowd();
         try {
+            fill();
             followers.forEach(follower -> following.add(100, follower::step));
             following.add(0, gapFiller::fillGaps);
-            fill();
             addWriters(working);
             addReaders(working);
             addUpkeep(working);
@@ -69,8 +73,18 @@ public final class Load {
         List<DataFile> files = new ArrayList<>();
         for (int day = 0; day < DataFile.DAYS; day++) {
             files.addAll(table.files().create(options.files / DataFile.DAYS + 1, day));
+            if (!fitsAtOnce() || day == DataFile.DAYS - 1) {
+                operator.commit(new Actions(files, List.of(), true));
+                files.clear();
+                for (Follower follower : followers) {
+                    follower.step();
+                }
+            }
         }
-        operator.commit(new Actions(files, List.of(), true));
+    }
+
+    private boolean fitsAtOnce() {
+        return options.files <= MOST_FILES_AT_ONCE;
     }
 
     private void addWriters(Crowd crowd) throws InterruptedException {
@@ -87,11 +101,13 @@ public final class Load {
     }
 
     private void addReaders(Crowd crowd) {
-        Analyst analyst = new Analyst(table, random);
+        Analyst analyst = new Analyst(table, random, fitsAtOnce());
         for (int number = 0; number < ANALYSTS; number++) {
             crowd.add(2000L * ANALYSTS / options.rate, analyst::smallPlan);
         }
         crowd.add(1_000, analyst::largePlan);
+        crowd.add(1_000, analyst::splitPlan);
+        crowd.add(200, analyst::explain);
         crowd.add(100, analyst::audit);
         crowd.add(100, analyst::describe);
         IntStream.range(0, coordinators).forEach(number -> crowd.add(100, () -> analyst.probe(number)));
@@ -110,7 +126,10 @@ public final class Load {
         operator.vacuum();
         operator.verify();
         for (int number = 0; number < coordinators; number++) {
-            table.client().untilSettled(table.plan(Condition.EVERYTHING, Question.NONE, true), number);
+            table.client().untilSettled(table.plan(Condition.EVERYTHING, Question.NONE, fitsAtOnce()), number);
+        }
+        for (int day = 0; day < DataFile.DAYS; day++) {
+            table.client().untilSettled(table.plan(Condition.wholeDay(day), Question.NONE, true), day);
         }
         for (Follower follower : followers) {
             follower.step();

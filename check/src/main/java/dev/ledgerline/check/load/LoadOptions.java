@@ -1,5 +1,6 @@
 package dev.ledgerline.check.load;
 
+import java.time.Duration;
 import picocli.CommandLine.Option;
 
 /** The size of the load. */
@@ -23,6 +24,10 @@ public final class LoadOptions {
 
     @Option(names = "--seed", description = "Seeds the choice of operations and faults (${DEFAULT-VALUE}).")
     long seed = 1;
+
+    public Duration retention() {
+        return Duration.ofSeconds(retentionSeconds);
+    }
 
     public long seed() {
         return seed;

@@ -1,7 +1,7 @@
 package dev.ledgerline.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.MappingIterator;
 import dev.ledgerline.check.history.Answer;
 import dev.ledgerline.check.history.DataFile;
 import dev.ledgerline.check.history.Question;
@@ -12,87 +12,75 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** A reply's summary for the record, and its lines for the client that asked. */
-record Reply(Answer answer, List<JsonNode> lines) {
-    private static final Set<Kind> END_WITH_A_LINE =
-            EnumSet.of(Kind.PLAN, Kind.READ_TASK, Kind.CHANGES, Kind.PAST_CHANGES, Kind.VACUUM);
+/** A reply's summary for the record, and its body for the client that asked. */
+record Reply(Answer answer, Body body) {
+    private static final Set<Kind> LIST_FILES = EnumSet.of(Kind.PLAN, Kind.READ_SPLIT, Kind.READ_TASK);
+    private static final Set<Kind> LIST_ACTIONS = EnumSet.of(Kind.CHANGES, Kind.PAST_CHANGES, Kind.VACUUM);
 
     static Reply none(String why) {
-        return new Reply(Answer.none(why), List.of());
+        return new Reply(Answer.none(why), new Body(false));
     }
 
-    static Reply parse(Kind kind, int status, byte[] body) throws IOException {
-        List<JsonNode> lines =
-                Wire.JSON.readerFor(JsonNode.class).<JsonNode>readValues(body).readAll();
-        JsonNode last = lines.isEmpty() ? MissingNode.getInstance() : lines.get(lines.size() - 1);
+    static Reply parse(Request request, int status, byte[] bytes) throws IOException {
+        Body body = new Body(request.asksForStatistics());
+        if (status == 200 && request.asksForArrow()) {
+            ArrowPlan.read(bytes, body);
+        } else {
+            try (MappingIterator<JsonNode> lines =
+                    Wire.JSON.readerFor(JsonNode.class).readValues(bytes)) {
+                while (lines.hasNextValue()) {
+                    body.accept(lines.nextValue());
+                }
+            }
+        }
+        return new Reply(summarize(request.question().kind(), status, body), body);
+    }
+
+    private static Answer summarize(Kind kind, int status, Body body) {
+        JsonNode last = body.last();
         if (status / 100 != 2) {
             long current = last.path("currentVersion").asLong(Question.NONE);
-            return new Reply(
-                    new Answer(
-                            status,
-                            last.path("code").asText(),
-                            last.path("detail").asText(),
-                            current,
-                            0,
-                            0),
-                    lines);
+            return new Answer(
+                    status, last.path("code").asText(), last.path("detail").asText(), current, 0, 0);
         }
-        if (!END_WITH_A_LINE.contains(kind)) {
+        if (!LIST_FILES.contains(kind) && !LIST_ACTIONS.contains(kind)) {
             long version = last.path(kind == Kind.OPEN_MERGE ? "readVersion" : "version")
                     .asLong(Question.NONE);
             String problems =
                     last.path("problems").isEmpty() ? "" : last.path("problems").toString();
-            return new Reply(
-                    new Answer(
-                            status,
-                            "ok",
-                            problems,
-                            version,
-                            last.path("liveFiles").asLong(),
-                            0),
-                    lines);
+            long files =
+                    last.path(kind == Kind.DESCRIBE ? "liveFiles" : "files").asLong();
+            return new Answer(status, "ok", problems, version, files, 0);
         }
         if (!last.has("end")) {
-            return none("no end line");
+            return Answer.none("no end line");
         }
-        List<DataFile> files = files(lines);
+        List<DataFile> files = body.files();
         long version = last.path("end").path("version").asLong(Question.NONE);
-        long digest = files.stream().mapToLong(DataFile::digest).sum();
-        return new Reply(new Answer(status, "ok", "", version, files.size(), digest), lines);
+        return new Answer(
+                status,
+                "ok",
+                "",
+                version,
+                files.size(),
+                files.stream().mapToLong(DataFile::digest).sum());
     }
 
     JsonNode last() {
-        return lines.get(lines.size() - 1);
+        return body.last();
     }
 
     List<DataFile> files() {
-        return files(lines);
+        return body.files();
     }
 
     /** What is wrong with this reply on its face, if anything. */
     Optional<String> defect(Request request) {
-        Kind kind = request.question().kind();
-        boolean isPlan = answer.succeeded() && (kind == Kind.PLAN || kind == Kind.READ_TASK);
+        boolean isPlan =
+                answer.succeeded() && LIST_FILES.contains(request.question().kind());
         if (isPlan && last().path("end").path("files").asLong(-1) != answer.files()) {
             return Optional.of(answer.files() + " files came before " + last());
         }
-        return lines.stream()
-                .filter(line -> line.has("add") && !Wire.isIntact(line.path("add"), request.asksForStatistics()))
-                .findFirst()
-                .map(line -> "not what was committed: " + line);
-    }
-
-    static List<DataFile> files(List<JsonNode> lines) {
-        return lines.stream()
-                .filter(line -> line.has("add"))
-                .map(line -> Wire.file(line.path("add")))
-                .toList();
-    }
-
-    static List<String> removes(List<JsonNode> lines) {
-        return lines.stream()
-                .filter(line -> line.has("remove"))
-                .map(line -> line.path("remove").path("path").asText())
-                .toList();
+        return body.damage();
     }
 }

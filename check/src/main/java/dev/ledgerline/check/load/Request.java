@@ -12,6 +12,7 @@ import java.time.Duration;
  */
 record Request(Question question, String method, String route, String token, String key, String body) {
     private static final int LARGE_BODY = 100_000;
+    private static final int BYTES_PER_SECOND = 10_000_000;
 
     Request(Question question, String method, String route, String token) {
         this(question, method, route, token, "", "");
@@ -19,6 +20,17 @@ record Request(Question question, String method, String route, String token, Str
 
     Request withBody(String newBody) {
         return new Request(question, method, route, token, key, newBody);
+    }
+
+    Request asArrow() {
+        Question inArrow = Question.about(question.kind(), Question.ARROW, Question.NONE)
+                .at(question.version())
+                .where(question.condition());
+        return new Request(inArrow, method, route, token, key, body);
+    }
+
+    boolean asksForArrow() {
+        return question.subject().equals(Question.ARROW);
     }
 
     boolean asksForStatistics() {
@@ -30,10 +42,10 @@ record Request(Question question, String method, String route, String token, Str
         boolean small =
                 switch (question.kind()) {
                     case COMMIT -> body.length() < LARGE_BODY;
-                    case PLAN -> question.condition().lastShipment() < Long.MAX_VALUE;
+                    case PLAN -> question.condition().narrow();
                     case DESCRIBE, LIST_MERGES, ABANDON_MERGE, COMMIT_WITH_USED_KEY, COMMIT_WITHOUT_RIGHT -> true;
                     default -> false;
                 };
-        return Duration.ofSeconds(small ? 1 : 4);
+        return Duration.ofSeconds(small ? 1 : 4 + body.length() / BYTES_PER_SECOND);
     }
 }

@@ -1,5 +1,6 @@
 package dev.ledgerline.check.load;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.check.history.Actions;
 import dev.ledgerline.check.history.Condition;
 import dev.ledgerline.check.history.Event.Proposal;
@@ -34,6 +35,15 @@ record Table(Client client, Recorder recorder, Tokens tokens, DataFiles files) {
                 + (condition.equals(Condition.EVERYTHING) ? "" : "&where=" + Wire.encode(condition.sql()))
                 + (version == Question.NONE ? "" : "&version=" + version);
         return new Request(Question.of(Kind.PLAN).at(version).where(condition), "GET", route, tokens.read());
+    }
+
+    /** A read that takes its fields as JSON. */
+    Request post(Question question, String route, ObjectNode fields) {
+        fields.put("where", question.condition().sql());
+        if (question.version() != Question.NONE) {
+            fields.put("version", question.version());
+        }
+        return new Request(question, "POST", route, tokens.read()).withBody(fields.toString());
     }
 
     Request describe() {

@@ -11,7 +11,7 @@ import java.util.Optional;
  */
 public record Target(List<String> coordinators, Tokens tokens, String table, Optional<Path> store) {
     /** Counts round the list. */
-    String coordinator(int number) {
+    public String coordinator(int number) {
         return coordinators.get(number % coordinators.size());
     }
 }

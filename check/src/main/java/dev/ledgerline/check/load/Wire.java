@@ -2,8 +2,10 @@ package dev.ledgerline.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.check.history.Actions;
+import dev.ledgerline.check.history.Column;
 import dev.ledgerline.check.history.DataFile;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -16,10 +18,16 @@ final class Wire {
     private Wire() {}
 
     static String table(Duration retention) {
-        return """
-                {"schema":[{"name":"event_date","type":"date"},{"name":"shipment_id","type":"long"},
-                           {"name":"carrier","type":"string"}],
-                 "partitionBy":["event_date"],"checkpointInterval":100,"retention":"%s"}""".formatted(retention);
+        ObjectNode table =
+                JSON.createObjectNode().put("checkpointInterval", 100).put("retention", retention.toString());
+        table.putArray("partitionBy").add("event_date");
+        ArrayNode schema = table.putArray("schema");
+        schema.addObject().put("name", "event_date").put("type", "date");
+        schema.addObject().put("name", "carrier").put("type", "string");
+        for (Column column : Column.values()) {
+            schema.addObject().put("name", column.field()).put("type", column.type());
+        }
+        return table.toString();
     }
 
     static String lines(Actions actions) {
@@ -42,19 +50,25 @@ final class Wire {
 
     private static ObjectNode entry(DataFile file) {
         ObjectNode entry = JSON.createObjectNode().put("path", file.path()).put("size", file.size());
-        entry.putObject("partitionValues")
+        entry.set("partitionValues", partitionValues(file));
+        return file.hasStatistics() ? entry.set("stats", statistics(file)) : entry;
+    }
+
+    private static ObjectNode partitionValues(DataFile file) {
+        return JSON.createObjectNode()
                 .put("event_date", DataFile.date(file.day()).toString());
-        if (file.hasStatistics()) {
-            ObjectNode stats = entry.putObject("stats").put("numRecords", 310);
-            stats.putObject("minValues")
-                    .put("shipment_id", (int) file.firstShipment())
-                    .put("carrier", "a" + file.size());
-            stats.putObject("maxValues")
-                    .put("shipment_id", (int) file.lastShipment())
-                    .put("carrier", "ü" + file.size());
-            stats.putObject("nullCount").put("shipment_id", 0).put("carrier", file.day());
+    }
+
+    private static ObjectNode statistics(DataFile file) {
+        ObjectNode statistics = JSON.createObjectNode().put("numRecords", 310);
+        ObjectNode minimums = statistics.putObject("minValues").put("carrier", "a" + file.size());
+        ObjectNode maximums = statistics.putObject("maxValues").put("carrier", "ü" + file.size());
+        statistics.putObject("nullCount").put("shipment_id", 0).put("carrier", file.day());
+        for (Column column : Column.values()) {
+            minimums.set(column.field(), column.json(column.minimum(file)));
+            maximums.set(column.field(), column.json(column.maximum(file)));
         }
-        return entry;
+        return statistics;
     }
 
     static DataFile file(JsonNode add) {
@@ -63,12 +77,21 @@ final class Wire {
 
     /** Whether an {@code add} has the partition values, and if they were asked for the statistics, that were committed. */
     static boolean isIntact(JsonNode add, boolean withStatistics) {
-        JsonNode committed = entry(file(add));
-        boolean sameStatistics = committed.has("stats")
-                ? committed.path("stats").equals(add.path("stats"))
-                : add.path("stats").isEmpty();
-        return committed.path("partitionValues").equals(add.path("partitionValues"))
-                && (sameStatistics || !withStatistics);
+        DataFile file = file(add);
+        if (!partitionValues(file).equals(add.path("partitionValues"))) {
+            return false;
+        }
+        return !withStatistics
+                || (file.hasStatistics()
+                        ? statistics(file).equals(Wire::compare, add.path("stats"))
+                        : add.path("stats").isEmpty());
+    }
+
+    /** Numbers may come back in another spelling. All of ours have few enough digits for a double to tell them apart. */
+    private static int compare(JsonNode one, JsonNode other) {
+        return one.isNumber() && other.isNumber()
+                ? Double.compare(one.asDouble(), other.asDouble())
+                : one.equals(other) ? 0 : 1;
     }
 
     static String encode(String text) {

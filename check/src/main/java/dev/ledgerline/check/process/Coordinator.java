@@ -2,106 +2,73 @@ package dev.ledgerline.check.process;
 
 import dev.ledgerline.check.history.Event.Usage;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** One coordinator, which keeps its address and local directory through restarts. Thread-safe. */
-final class Coordinator {
-    private static final Duration START_LIMIT = Duration.ofMinutes(2);
+final class Coordinator extends Program {
     private static final Pattern PEAK_MEMORY = Pattern.compile("VmHWM:\\s+(\\d+) kB");
 
-    private final String url;
+    private final int port;
     private final Path localDirectory;
-    private final Path log;
-    private final ProcessBuilder builder;
+    private final Path oldDirectory;
     private final AtomicLong peakMemoryBytes = new AtomicLong();
     private final AtomicLong peakDiskBytes = new AtomicLong();
-    private volatile Process process;
 
-    /** Starts the process, without waiting for it. */
-    Coordinator(List<String> command, Path directory) throws IOException {
-        String address = "127.0.0.1:" + freePort();
-        url = "http://" + address;
-        localDirectory = Files.createDirectories(directory).resolve("local");
-        log = directory.resolve("log");
-        builder = new ProcessBuilder(new ArrayList<>(command))
-                .redirectErrorStream(true)
-                .redirectOutput(Redirect.appendTo(log.toFile()));
-        builder.command().addAll(List.of("--listen", address, "--local-dir", localDirectory.toString()));
-        process = builder.start();
+    Coordinator(ProcessBuilder command, int port, Path directory) throws IOException {
+        super(
+                placed(command, port, directory),
+                Files.createDirectories(directory).resolve("log"));
+        this.port = port;
+        localDirectory = directory.resolve("local");
+        oldDirectory = directory.resolve("old");
     }
 
-    /** Below the range that outgoing connections use, or one of them could take the port during a restart. */
-    private static int freePort() throws IOException {
-        while (true) {
-            try (ServerSocket socket = new ServerSocket(
-                    ThreadLocalRandom.current().nextInt(20_000, 32_000), 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
-            } catch (BindException taken) {
-                // Draw another.
-            }
-        }
+    private static ProcessBuilder placed(ProcessBuilder command, int port, Path directory) {
+        command.command()
+                .addAll(List.of(
+                        "--listen",
+                        "127.0.0.1:" + port,
+                        "--local-dir",
+                        directory.resolve("local").toString()));
+        return command;
+    }
+
+    int port() {
+        return port;
     }
 
     String url() {
-        return url;
-    }
-
-    void start() throws IOException {
-        process = builder.start();
+        return "http://127.0.0.1:" + port;
     }
 
     void awaitHealth() throws InterruptedException {
-        long deadline = System.nanoTime() + START_LIMIT.toNanos();
-        while (get("/health", "none").isEmpty()) {
-            if (!process.isAlive() || System.nanoTime() > deadline) {
-                throw new IllegalStateException("The coordinator at " + url + " does not serve. See " + log);
-            }
-            Thread.sleep(50);
-        }
+        awaitAnswer(url() + "/health");
     }
 
-    /** The body of a successful reply. */
-    Optional<String> get(String route, String token) throws InterruptedException {
-        return Http.get(url + route, token);
-    }
-
+    @Override
     void signal(String name) throws IOException, InterruptedException {
         sampleMemory();
-        if (new ProcessBuilder("bash", "-c", "kill -" + name + " " + process.pid())
-                        .start()
-                        .waitFor()
-                != 0) {
-            throw new IllegalStateException("The coordinator at " + url + " ended by itself. See " + log);
-        }
-    }
-
-    void awaitExit() throws InterruptedException {
-        process.waitFor();
-    }
-
-    void destroy() {
-        try {
-            process.destroyForcibly().waitFor();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+        super.signal(name);
     }
 
     void wipe() throws IOException {
         Folders.delete(localDirectory);
+    }
+
+    /** Copies the local directory while it is in use, as a careless backup would. */
+    void backUp() throws IOException {
+        Folders.delete(oldDirectory);
+        Folders.copy(localDirectory, oldDirectory);
+    }
+
+    void restoreBackup() throws IOException {
+        wipe();
+        Folders.copy(oldDirectory, localDirectory);
     }
 
     void sample() {
@@ -111,11 +78,11 @@ final class Coordinator {
     }
 
     List<Usage> usage(Limits limits) {
-        return limits.usage(url, peakMemoryBytes.get(), peakDiskBytes.get());
+        return limits.usage(url(), peakMemoryBytes.get(), peakDiskBytes.get());
     }
 
     private void sampleMemory() {
-        Process sampled = process;
+        Process sampled = process();
         try {
             Matcher peak = PEAK_MEMORY.matcher(Files.readString(Path.of("/proc/" + sampled.pid() + "/status")));
             if (peak.find() && sampled.isAlive()) {

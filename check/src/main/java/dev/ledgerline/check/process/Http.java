@@ -12,18 +12,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Look-ups that steer and measure a run, and are no part of its record. */
-final class Http {
+public final class Http {
     private static final HttpClient CLIENT =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     private Http() {}
 
-    /** The body of a prompt and successful reply. */
-    static Optional<String> get(String url, String token) throws InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url))
-                .header("Authorization", "Bearer " + token)
-                .build();
-        Future<HttpResponse<String>> pending = CLIENT.sendAsync(request, BodyHandlers.ofString());
+    /** The body of a prompt and successful reply. The token may be empty. */
+    public static Optional<String> get(String url, String token) throws InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url));
+        if (!token.isEmpty()) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        Future<HttpResponse<String>> pending = CLIENT.sendAsync(request.build(), BodyHandlers.ofString());
         try {
             HttpResponse<String> response = pending.get(2, TimeUnit.SECONDS);
             return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();

@@ -5,57 +5,105 @@ import dev.ledgerline.check.history.Event.Usage;
 import dev.ledgerline.check.load.Target;
 import dev.ledgerline.check.load.Tokens;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
-/** Coordinators on loopback that share a directory store and demand tokens. */
+/** Coordinators and workers on loopback that share a store and demand tokens. */
 public final class LocalCluster implements AutoCloseable {
     private final List<Coordinator> coordinators = new CopyOnWriteArrayList<>();
+    private final List<Program> workers = new CopyOnWriteArrayList<>();
     private final Tokens tokens = Tokens.random();
-    private final Thread cleanUpOnInterrupt = new Thread(() -> coordinators.forEach(Coordinator::destroy));
+    private final Thread cleanUpOnInterrupt = new Thread(this::destroy);
     private final Path directory;
-    private final Limits limits;
+    private final ClusterOptions options;
+    private final Optional<Network> network;
+    private final Store store;
 
-    public LocalCluster(Path directory, Limits limits) {
-        this.directory = directory;
-        this.limits = limits;
+    public LocalCluster(Path directory, ClusterOptions options) throws IOException, InterruptedException {
+        this.directory = directory.toAbsolutePath();
+        this.options = options;
+        store = options.minio.isPresent()
+                ? Store.onMinio(options.minio.get(), this.directory)
+                : Store.inDirectory(this.directory);
         Runtime.getRuntime().addShutdownHook(cleanUpOnInterrupt);
+        network = options.partitions ? Optional.of(new Network(store.port())) : Optional.empty();
     }
 
-    public void start(Path launcher, int count) throws IOException, InterruptedException {
-        Path tokenFile = directory.resolve("tokens");
-        tokens.save(tokenFile);
+    public void start(int coordinatorCount, int workerCount) throws IOException, InterruptedException {
+        tokens.save(directory.resolve("tokens"));
         // The launcher builds what is stale on its first call.
-        new ProcessBuilder(launcher.toString(), "--help")
-                .redirectOutput(Redirect.DISCARD)
-                .redirectError(Redirect.INHERIT)
-                .start()
-                .waitFor();
-        List<String> command = List.of(
-                launcher.toString(),
-                "coordinator",
-                "--store",
-                Files.createDirectories(store()).toString(),
-                "--memory",
-                limits.memoryMib + "MiB",
-                "--spill-cap",
-                limits.spillCapMib + "MiB",
-                "--token-file",
-                tokenFile.toString());
-        for (int number = 0; number < count; number++) {
-            coordinators.add(new Coordinator(command, directory.resolve("coordinator-" + number)));
+        Program.succeeds(options.launcher.toString(), "worker", "--help");
+        store.awaitHealth();
+        for (int number = 0; number < coordinatorCount; number++) {
+            startCoordinator(directory.resolve("coordinator-" + number));
         }
         for (Coordinator coordinator : coordinators) {
             coordinator.awaitHealth();
         }
+        for (int number = 0; number < workerCount; number++) {
+            Path home = directory.resolve("worker-" + number);
+            List<String> arguments =
+                    List.of("worker", "--local-dir", home.resolve("local").toString());
+            workers.add(new Program(client(arguments, tokens.write(), home), home.resolve("log")));
+        }
+    }
+
+    private void startCoordinator(Path home) throws IOException, InterruptedException {
+        int port = Network.freePort();
+        ProcessBuilder command = ledgerline(
+                network.isPresent() ? network.get().enrol(port) : List.of(),
+                List.of(
+                        "coordinator",
+                        "--store",
+                        store.location(),
+                        "--memory",
+                        options.limits.memoryMib + "MiB",
+                        "--spill-cap",
+                        options.limits.spillCapMib + "MiB",
+                        "--token-file",
+                        directory.resolve("tokens").toString()));
+        coordinators.add(new Coordinator(command, port, home));
+    }
+
+    /** A worker or a command. These would run on other machines, so they give way to the coordinators. */
+    ProcessBuilder client(List<String> arguments, String token, Path home) throws IOException {
+        List<String> urls = new ArrayList<>(urls());
+        Collections.shuffle(urls);
+        ProcessBuilder command = ledgerline(List.of("nice"), arguments);
+        command.environment()
+                .putAll(Map.of(
+                        "LEDGERLINE_COORDINATOR",
+                        String.join(",", urls),
+                        "LEDGERLINE_TOKEN",
+                        token,
+                        "LEDGERLINE_JAVA_OPTS",
+                        "-Djava.io.tmpdir=" + Files.createDirectories(home.resolve("temporary"))));
+        return command;
+    }
+
+    private ProcessBuilder ledgerline(List<String> prefix, List<String> arguments) {
+        ProcessBuilder command = new ProcessBuilder(new ArrayList<>(prefix));
+        command.command().add(options.launcher.toString());
+        command.command().addAll(arguments);
+        command.environment().putAll(store.environment());
+        return command;
     }
 
     public Target target(String table) {
-        return new Target(coordinators.stream().map(Coordinator::url).toList(), tokens, table, Optional.of(store()));
+        return new Target(
+                urls(), tokens, table, store.server().isEmpty() ? Optional.of(store.folder()) : Optional.empty());
+    }
+
+    /** Looks into the store without the product's help. */
+    public boolean holds(String table, String path) {
+        return Files.exists(store.folder().resolve(table).resolve(path));
     }
 
     public void sample() {
@@ -64,7 +112,7 @@ public final class LocalCluster implements AutoCloseable {
 
     public List<Usage> usage() {
         return coordinators.stream()
-                .flatMap(coordinator -> coordinator.usage(limits).stream())
+                .flatMap(coordinator -> coordinator.usage(options.limits).stream())
                 .toList();
     }
 
@@ -72,22 +120,47 @@ public final class LocalCluster implements AutoCloseable {
         return coordinators;
     }
 
+    List<Program> workers() {
+        return workers;
+    }
+
+    Optional<Network> network() {
+        return network;
+    }
+
+    /** The ways in which this cluster's coordinators can be cut off. */
+    List<Network.Cut> cuts() {
+        return Stream.of(Network.Cut.values())
+                .filter(cut -> network.isPresent() && (store.server().isPresent() || !cut.needsStoreServer()))
+                .toList();
+    }
+
+    Path directory() {
+        return directory;
+    }
+
     Optional<Coordinator> sequencer(String table) throws IOException, InterruptedException {
         String description =
-                coordinators.get(0).get("/v1/tables/" + table, tokens.read()).orElse("{}");
+                Http.get(urls().get(0) + "/v1/tables/" + table, tokens.read()).orElse("{}");
         String url = new ObjectMapper().readTree(description).path("sequencer").asText();
         return coordinators.stream()
                 .filter(coordinator -> coordinator.url().equals(url))
                 .findFirst();
     }
 
-    private Path store() {
-        return directory.resolve("store");
+    private List<String> urls() {
+        return coordinators.stream().map(Coordinator::url).toList();
+    }
+
+    private void destroy() {
+        workers.forEach(Program::destroy);
+        coordinators.forEach(Program::destroy);
+        store.server().ifPresent(Program::destroy);
     }
 
     @Override
     public void close() {
-        coordinators.forEach(Coordinator::destroy);
+        destroy();
         Runtime.getRuntime().removeShutdownHook(cleanUpOnInterrupt);
     }
 }

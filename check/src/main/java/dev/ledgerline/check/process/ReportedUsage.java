@@ -1,16 +1,20 @@
 package dev.ledgerline.check.process;
 
+import dev.ledgerline.check.history.Event.Reached;
 import dev.ledgerline.check.history.Event.Usage;
+import dev.ledgerline.check.history.Recorder;
 import java.util.List;
 
-/** The memory and disk of a coordinator on another machine, as its own metrics give them. Used by one thread. */
+/** The memory and disk of a coordinator, as its own metrics give them. Used by one thread. */
 public final class ReportedUsage {
     private final String url;
     private final String token;
+    private final Recorder recorder;
     private long peakMemoryBytes;
     private long peakDiskBytes;
 
-    public ReportedUsage(String url, String token) {
+    public ReportedUsage(String url, String token, Recorder recorder) {
+        this.recorder = recorder;
         this.url = url;
         this.token = token;
     }
@@ -19,6 +23,9 @@ public final class ReportedUsage {
         String metrics = Http.get(url + "/metrics", token).orElse("");
         peakMemoryBytes = Math.max(peakMemoryBytes, gauge(metrics, "resident_peak_bytes"));
         peakDiskBytes = Math.max(peakDiskBytes, gauge(metrics, "spill_bytes") + gauge(metrics, "disk_cache_bytes"));
+        if (gauge(metrics, "spill_bytes") > 0) {
+            recorder.add(new Reached("spill"));
+        }
     }
 
     /** Empty if the metrics were never read. */

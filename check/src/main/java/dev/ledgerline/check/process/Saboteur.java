@@ -2,6 +2,7 @@ package dev.ledgerline.check.process;
 
 import dev.ledgerline.check.history.Event.Fault;
 import dev.ledgerline.check.history.Recorder;
+import dev.ledgerline.check.load.Crowd;
 import dev.ledgerline.check.load.Load;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,27 +16,79 @@ public record Saboteur(LocalCluster cluster, String table, Recorder recorder, Ra
         PAUSE,
         TERMINATE,
         KILL_AND_WIPE,
+        /** Restarts with the local directory as it was several faults ago. */
+        KILL_AND_ROLL_BACK,
         /** Pauses about as long as it takes to be deposed, so that waking races with the takeover. */
         STUTTER
     }
 
     @Override
     public void lastFor(Duration duration) throws IOException, InterruptedException {
-        long deadline = System.nanoTime() + duration.toNanos();
-        for (int round = 0; System.nanoTime() < deadline; round++) {
-            sleep(1_000, 3_000);
-            Harm harm = Harm.values()[round % Harm.values().length];
-            Coordinator any = cluster.coordinators()
-                    .get(random.nextInt(cluster.coordinators().size()));
-            Coordinator victim =
-                    random.nextInt(4) == 0 ? any : cluster.sequencer(table).orElse(any);
-            long start = recorder.now();
-            inflict(harm, victim);
-            victim.awaitHealth();
-            recorder.add(new Fault(start, recorder.now(), harm.name().toLowerCase(Locale.ROOT), victim.url(), false));
+        Crowd others = new Crowd();
+        Random ofWorkers = new Random(random.nextLong());
+        cluster.workers().forEach(worker -> others.add(20_000, () -> harmWorker(worker, ofWorkers)));
+        try {
+            long deadline = System.nanoTime() + duration.toNanos();
+            for (int round = 0; System.nanoTime() < deadline; round++) {
+                harmCoordinator(round);
+                if (!cluster.cuts().isEmpty()) {
+                    cutOff(cluster.cuts().get(round % cluster.cuts().size()));
+                }
+            }
+            killAndWipeAll();
+            sleep(2_000, 3_000);
+        } finally {
+            others.stop();
         }
-        killAndWipeAll();
-        sleep(2_000, 3_000);
+    }
+
+    private void harmCoordinator(int round) throws IOException, InterruptedException {
+        if (round % Harm.values().length == 1) {
+            for (Coordinator coordinator : cluster.coordinators()) {
+                coordinator.backUp();
+            }
+        }
+        Harm harm = Harm.values()[round % Harm.values().length];
+        strike(harm, 4, victim -> inflict(harm, victim));
+    }
+
+    private void cutOff(Network.Cut cut) throws IOException, InterruptedException {
+        Network network = cluster.network().orElseThrow();
+        strike(cut, 2, victim -> {
+            network.cut(cut, victim.port());
+            sleep(3_500, 6_000);
+            network.heal();
+        });
+    }
+
+    private interface Blow {
+        void hit(Coordinator victim) throws IOException, InterruptedException;
+    }
+
+    /** Hits any coordinator one time in {@code anyOneIn}, and otherwise the sequencer. */
+    private void strike(Enum<?> kind, int anyOneIn, Blow blow) throws IOException, InterruptedException {
+        sleep(1_000, 3_000);
+        Coordinator any =
+                cluster.coordinators().get(random.nextInt(cluster.coordinators().size()));
+        Coordinator victim =
+                random.nextInt(anyOneIn) == 0 ? any : cluster.sequencer(table).orElse(any);
+        long start = recorder.now();
+        blow.hit(victim);
+        victim.awaitHealth();
+        recorder.add(new Fault(start, recorder.now(), kind.name().toLowerCase(Locale.ROOT), victim.url(), false));
+    }
+
+    /** A pause outlasts the worker's lease, so it wakes to find its task done by another. */
+    private static void harmWorker(Program worker, Random random) throws IOException, InterruptedException {
+        if (random.nextBoolean()) {
+            worker.signal("KILL");
+            worker.awaitExit();
+            worker.start();
+        } else {
+            worker.signal("STOP");
+            Thread.sleep(12_000);
+            worker.signal("CONT");
+        }
     }
 
     private void inflict(Harm harm, Coordinator victim) throws IOException, InterruptedException {
@@ -45,11 +98,13 @@ public record Saboteur(LocalCluster cluster, String table, Recorder recorder, Ra
                 pause(victim, 900, 1_600);
                 pause(victim, 900, 1_600);
             }
-            case KILL, TERMINATE, KILL_AND_WIPE -> {
+            case KILL, TERMINATE, KILL_AND_WIPE, KILL_AND_ROLL_BACK -> {
                 victim.signal(harm == Harm.TERMINATE ? "TERM" : "KILL");
                 victim.awaitExit();
                 if (harm == Harm.KILL_AND_WIPE) {
                     victim.wipe();
+                } else if (harm == Harm.KILL_AND_ROLL_BACK) {
+                    victim.restoreBackup();
                 }
                 sleep(0, 3_000);
                 victim.start();

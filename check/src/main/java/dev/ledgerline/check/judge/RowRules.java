@@ -1,0 +1,197 @@
+package dev.ledgerline.check.judge;
+
+import dev.ledgerline.check.history.Event.Command;
+import dev.ledgerline.check.history.Event.Gone;
+import dev.ledgerline.check.history.Event.RowVersion;
+import dev.ledgerline.check.history.History;
+import dev.ledgerline.check.history.Question;
+import dev.ledgerline.check.history.RowWork;
+import dev.ledgerline.check.history.RowWork.Row;
+import dev.ledgerline.check.history.RowWork.Verb;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The promises about real rows. Each version names the command that made it, so the log gives the order to replay in. */
+final class RowRules {
+    private static final int NOT_FOUND = 3;
+    private static final int EXAMPLES = 5;
+
+    /** The exit statuses for a conflict and for "try again later". */
+    private static final Set<Integer> WROTE_NOTHING = Set.of(4, 5);
+
+    private static final int OUTCOME_UNKNOWN = 6;
+
+    private final History history;
+    private final Verdict verdict;
+    private final List<Command> commands;
+    private final List<RowVersion> log;
+    private final Map<String, Command> byAuthor = new HashMap<>();
+    private final Map<String, List<Long>> landingsByBatch = new HashMap<>();
+
+    RowRules(History history, Verdict verdict) {
+        this.history = history;
+        this.verdict = verdict;
+        commands = history.all(Command.class);
+        log = history.all(RowVersion.class);
+        commands.forEach(command -> byAuthor.put(command.work().author(), command));
+    }
+
+    void check() {
+        summarize();
+        Map<Long, List<Command>> successes = commands.stream()
+                .filter(command -> command.status() == 0)
+                .collect(Collectors.groupingBy(Command::version));
+        NavigableMap<Long, Row> rows = new TreeMap<>();
+        for (long version = 0; version <= log.size(); version++) {
+            if (version > 0) {
+                apply(version, rows);
+            }
+            successes.getOrDefault(version, List.of()).forEach(command -> checkAgainst(rows, command));
+        }
+        commands.forEach(this::checkOutcome);
+        checkDataFiles();
+    }
+
+    private void summarize() {
+        commands.stream()
+                .collect(Collectors.groupingBy(
+                        command -> command.work().verb(),
+                        TreeMap::new,
+                        Collectors.groupingBy(Command::status, TreeMap::new, Collectors.counting())))
+                .forEach((verb, statuses) -> verdict.note("  ledgerline %-10s exit statuses %s"
+                        .formatted(verb.name().toLowerCase(Locale.ROOT), statuses)));
+        if (!commands.isEmpty()) {
+            verdict.note("%,d versions of real rows; %,d of their files were deleted"
+                    .formatted(log.size(), history.all(Gone.class).size()));
+        }
+    }
+
+    private void apply(long version, Map<Long, Row> rows) {
+        RowVersion logged = at(version);
+        Command source = byAuthor.get(logged.author());
+        verdict.expect(Promise.ROWS_ONCE, source != null && logged.version() == version, "no command explains", logged);
+        if (source == null) {
+            return;
+        }
+        RowWork work = source.work();
+        if (work.verb() != Verb.OPTIMIZE) {
+            landingsByBatch
+                    .computeIfAbsent(work.batch(), batch -> new ArrayList<>())
+                    .add(version);
+            verdict.expect(Promise.ROWS_ONCE, !WROTE_NOTHING.contains(source.status()), logged, "came from", source);
+        }
+        for (Row row : work.rows()) {
+            if (work.verb() == Verb.DELETE) {
+                rows.remove(row.id());
+            } else {
+                rows.put(row.id(), row);
+            }
+        }
+    }
+
+    /** Holds a command that succeeded against the rows of the version that it named. */
+    private void checkAgainst(NavigableMap<Long, Row> rows, Command command) {
+        RowWork work = command.work();
+        if (work.verb() == Verb.DELETE) {
+            boolean deleted = work.rows().stream().noneMatch(row -> rows.containsKey(row.id()));
+            verdict.expect(Promise.ROWS_ONCE, deleted, "rows outlived", command);
+        } else if (work.verb() == Verb.QUERY) {
+            Map<Row, Integer> surplus = new HashMap<>();
+            command.found().forEach(row -> surplus.merge(row, 1, Integer::sum));
+            rows.subMap(work.firstId(), true, work.lastId(), true)
+                    .values()
+                    .forEach(row -> surplus.merge(row, -1, Integer::sum));
+            surplus.values().removeIf(count -> count == 0);
+            verdict.expect(
+                    Promise.EXACT_ROWS,
+                    surplus.isEmpty() && (work.version() == Question.NONE || work.version() == command.version()),
+                    surplus.size(),
+                    "rows too many (+) or too few (-), such as",
+                    surplus.entrySet().stream().limit(EXAMPLES).toList(),
+                    "in",
+                    command);
+        }
+    }
+
+    private void checkOutcome(Command command) {
+        RowWork work = command.work();
+        List<Long> landings = landingsByBatch.getOrDefault(work.batch(), List.of());
+        verdict.expect(Promise.ROWS_ONCE, landings.size() <= 1, "versions", landings, "came from", command);
+        if (command.status() != 0) {
+            verdict.expect(Promise.SOUND, mayFail(command), command);
+            return;
+        }
+        verdict.expect(Promise.ROWS_ONCE, command.version() <= log.size(), "the log ends before", command);
+        if (work.verb() == Verb.APPEND || work.verb() == Verb.MERGE) {
+            // A repeated append may name any later version.
+            boolean repeat = !work.batch().equals(work.author());
+            boolean landed = landings.stream()
+                    .anyMatch(version -> repeat ? version <= command.version() : version == command.version());
+            verdict.expect(Promise.ROWS_ONCE, landed, "found in versions", landings, "after", command);
+        } else if (work.verb() != Verb.VACUUM && work.version() == Question.NONE) {
+            long known = knownBefore(command.start());
+            verdict.expect(
+                    Promise.NEVER_BACKWARDS, command.version() >= known, "version", known, "was known before", command);
+        }
+    }
+
+    private boolean mayFail(Command command) {
+        int status = command.status();
+        if (status == Command.KILLED || status == OUTCOME_UNKNOWN || WROTE_NOTHING.contains(status)) {
+            return true;
+        }
+        RowWork work = command.work();
+        long oldestRead = work.version() == Question.NONE ? knownBefore(command.start()) : work.version();
+        boolean abandoned = status == NOT_FOUND
+                && (work.verb() == Verb.MERGE || work.verb() == Verb.DELETE)
+                && command.end() - command.start() >= Command.ABANDONED_AFTER.toMillis() * 1000;
+        return abandoned || mayHaveExpiredItsPast(oldestRead + 1, command.end());
+    }
+
+    private void checkDataFiles() {
+        Map<String, Long> removals = new HashMap<>();
+        log.forEach(version -> version.removes().forEach(path -> removals.put(path, version.version())));
+        Map<String, Long> missed =
+                history.all(Gone.class).stream().collect(Collectors.toMap(Gone::path, Gone::time, Math::min));
+        for (String path :
+                log.stream().flatMap(version -> version.adds().stream()).toList()) {
+            Long time = missed.get(path);
+            Long removal = removals.get(path);
+            verdict.expect(
+                    Promise.ROW_FILES,
+                    time == null || (removal != null && mayHaveExpiredItsPast(removal, time)),
+                    path,
+                    "was gone at",
+                    time,
+                    removal == null ? "while it was live" : "after " + at(removal));
+        }
+    }
+
+    private boolean mayHaveExpiredItsPast(long version, long time) {
+        if (version > log.size()) {
+            return false;
+        }
+        // The log's own time is closer than the command's start, but is believed only if it is later.
+        Command source = byAuthor.get(at(version).author());
+        long notBefore = Math.max(at(version).time(), source == null ? 0 : source.start());
+        return notBefore + history.setup().retentionMicros() <= time;
+    }
+
+    private long knownBefore(long time) {
+        return commands.stream()
+                .filter(command -> command.status() == 0 && command.end() < time)
+                .mapToLong(Command::version)
+                .reduce(0, Math::max);
+    }
+
+    private RowVersion at(long version) {
+        return log.get((int) version - 1);
+    }
+}

@@ -1,0 +1,24 @@
+package dev.ledgerline.check.process;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What a local cluster is made of. */
+public final class ClusterOptions {
+    @Mixin
+    Limits limits = new Limits();
+
+    @Option(names = "--launcher", description = "The ledgerline command to test (${DEFAULT-VALUE}).")
+    Path launcher = Path.of(System.getProperty("check.launcher", "ledgerline"));
+
+    @Option(
+            names = "--minio",
+            paramLabel = "PROGRAM",
+            description = "Start this MinIO on loopback, and keep the tables there.")
+    Optional<Path> minio = Optional.empty();
+
+    @Option(names = "--partitions", description = "Cut coordinators off too. Needs root and nftables.")
+    boolean partitions;
+}

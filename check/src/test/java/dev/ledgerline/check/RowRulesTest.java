@@ -1,0 +1,129 @@
+package dev.ledgerline.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.check.history.Actions;
+import dev.ledgerline.check.history.DataFile;
+import dev.ledgerline.check.history.Event;
+import dev.ledgerline.check.history.Event.Command;
+import dev.ledgerline.check.history.Event.Gone;
+import dev.ledgerline.check.history.Event.Logged;
+import dev.ledgerline.check.history.Event.Proposal;
+import dev.ledgerline.check.history.Event.RowVersion;
+import dev.ledgerline.check.history.Event.Setup;
+import dev.ledgerline.check.history.History;
+import dev.ledgerline.check.history.Question;
+import dev.ledgerline.check.history.RowWork;
+import dev.ledgerline.check.history.RowWork.Row;
+import dev.ledgerline.check.history.RowWork.Verb;
+import dev.ledgerline.check.judge.Judge;
+import dev.ledgerline.check.judge.Promise;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Small histories of real rows, each with one thing wrong. */
+class RowRulesTest {
+    private static final long RETENTION = 1_000;
+    private static final Row FIRST = new Row(1, 1);
+    private static final Row REVISED = new Row(1, 2);
+
+    private final List<Event> events = new ArrayList<>(List.of(new Setup(0, RETENTION)));
+    private final RowWork append = RowWork.of(Verb.APPEND, List.of(FIRST));
+    private long time = 1;
+
+    @BeforeEach
+    void appendOneRow() {
+        Actions actions = new Actions(List.of(new DataFile("a", 1)), List.of(), true);
+        events.add(new Proposal("a", 0, actions, true, "", Question.NONE));
+        events.add(new Logged("follower", 1, actions));
+        land(append, 0, 1);
+    }
+
+    @Test
+    void aKilledMergeMayTakeEffect() {
+        land(RowWork.of(Verb.MERGE, List.of(REVISED)), Command.KILLED, 2);
+        query(2, REVISED);
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void aRowThatPackingLostIsCaught() {
+        land(RowWork.of(Verb.OPTIMIZE, List.of()), 0, 2);
+        query(2);
+        assertThat(broken()).containsExactly(Promise.EXACT_ROWS);
+    }
+
+    @Test
+    void aDoubledRowIsCaught() {
+        query(1, FIRST, FIRST);
+        assertThat(broken()).containsExactly(Promise.EXACT_ROWS);
+    }
+
+    @Test
+    void aBatchThatLandsTwiceIsCaught() {
+        land(append.again(), 0, 2);
+        assertThat(broken()).containsExactly(Promise.ROWS_ONCE);
+    }
+
+    @Test
+    void aConfirmedMergeThatIsNotInTheLogIsCaught() {
+        run(RowWork.of(Verb.MERGE, List.of(REVISED)), 0, 1);
+        assertThat(broken()).containsExactly(Promise.ROWS_ONCE);
+    }
+
+    @Test
+    void aRefusedDeleteThatIsInTheLogIsCaught() {
+        land(RowWork.of(Verb.DELETE, List.of(FIRST)), 5, 2);
+        assertThat(broken()).containsExactly(Promise.ROWS_ONCE);
+    }
+
+    @Test
+    void aStaleQueryIsCaught() {
+        query(0);
+        assertThat(broken()).containsExactly(Promise.NEVER_BACKWARDS);
+    }
+
+    @Test
+    void aFileMayGoOnlyAfterItsRemovalHasExpired() {
+        long removed = time;
+        land(RowWork.of(Verb.OPTIMIZE, List.of()), 0, 2, "file 1");
+        events.add(new Gone(removed + RETENTION, "file 1"));
+        assertThat(broken()).isEmpty();
+        events.add(new Gone(removed + RETENTION - 1, "file 1"));
+        assertThat(broken()).containsExactly(Promise.ROW_FILES);
+    }
+
+    @Test
+    void aLiveFileThatIsGoneIsCaught() {
+        events.add(new Gone(10 * RETENTION, "file 1"));
+        assertThat(broken()).containsExactly(Promise.ROW_FILES);
+    }
+
+    @Test
+    void aRetainedVersionThatCannotBeQueriedIsCaught() {
+        land(RowWork.of(Verb.OPTIMIZE, List.of()), 0, 2);
+        run(RowWork.query(1, 0, 9), 1, Question.NONE);
+        assertThat(broken()).containsExactly(Promise.SOUND);
+    }
+
+    private void land(RowWork work, int status, long version, String... removes) {
+        events.add(new RowVersion(version, time, work.author(), List.of("file " + version), List.of(removes)));
+        run(work, status, status == 0 ? version : Question.NONE);
+    }
+
+    private void query(long version, Row... found) {
+        run(RowWork.query(Question.NONE, 0, 9), 0, version, found);
+    }
+
+    private void run(RowWork work, int status, long version, Row... found) {
+        events.add(new Command(time, time + 1, work, status, version, List.of(found), ""));
+        time += 2;
+    }
+
+    private Set<Promise> broken() {
+        return Judge.judge(new History(events)).broken();
+    }
+}
