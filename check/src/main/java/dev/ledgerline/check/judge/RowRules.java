@@ -169,7 +169,7 @@ final class RowRules {
                     time == null || (removal != null && mayHaveExpiredItsPast(removal, time)),
                     path,
                     "was gone at",
-                    time,
+                    String.valueOf(time),
                     removal == null ? "while it was live" : "after " + at(removal));
         }
     }

@@ -64,7 +64,7 @@ final class Watcher {
 
     /** May run beside {@link #follow}. */
     void survey() {
-        for (String path : present) {
+        for (String path : List.copyOf(present)) {
             if (!cluster.holds(RowTable.NAME, path)) {
                 present.remove(path);
                 recorder.add(new Gone(recorder.now(), path));
