@@ -57,7 +57,7 @@ public final class Prefetch {
             return;
         }
         round((need, out) -> {
-            if (need.run.object(need.part).kept(RunObject.FOOTER) == null) {
+            if (need.run.object(need.part).kept(RunObject.FOOTER, false) == null) {
                 need.run.visitFooter(need.part, out);
             }
         });
@@ -82,7 +82,7 @@ public final class Prefetch {
     }
 
     private static void visitIndex(Part part, int section, Extents.Stretches out) {
-        if (section >= 0 && part.object.kept(section) == null) {
+        if (section >= 0 && part.object.kept(section, false) == null) {
             part.footer.sections().visit(section, out);
         }
     }
