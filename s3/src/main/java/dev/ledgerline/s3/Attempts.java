@@ -102,7 +102,7 @@ final class Attempts {
             return (status >= 500 && status != 501 && status != 507)
                     || status == 408
                     || status == 409
-                    || status == 429
+                    || refusal.isThrottlingException()
                     || refusal.isClockSkewException()
                     || Bucket.hasCode(refusal, "RequestTimeout");
         }

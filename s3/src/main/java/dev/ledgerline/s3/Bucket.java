@@ -123,12 +123,26 @@ final class Bucket {
     ListObjectsV2Response listPage(String prefix, int keys, Consumer<ListObjectsV2Request.Builder> details) {
         // XML cannot carry every character of a key, so they come URL-encoded and the SDK decodes them.
         return new Attempts("list", location(prefix), (long) keys * BYTES_PER_KEY)
-                .run(timeout -> client.listObjectsV2(list -> list.bucket(name)
+                .run(timeout -> whole(client.listObjectsV2(list -> list.bucket(name)
                         .prefix(prefix)
                         .maxKeys(keys)
                         .encodingType(EncodingType.URL)
                         .overrideConfiguration(timeout)
-                        .applyMutation(details)));
+                        .applyMutation(details))));
+    }
+
+    /** A 200 can carry any XML, or none, which the SDK would pass on as a listing that has ended. */
+    private static ListObjectsV2Response whole(ListObjectsV2Response page) {
+        String token = page.nextContinuationToken();
+        if (token != null && !token.isEmpty()) {
+            return page;
+        }
+        boolean ends =
+                page.isTruncated() == null ? page.hasContents() || page.hasCommonPrefixes() : !page.isTruncated();
+        if (!ends) {
+            throw SdkClientException.create("The reply to a listing does not say where it goes on, or that it ends.");
+        }
+        return page.toBuilder().nextContinuationToken(null).build();
     }
 
     void delete(String key) {

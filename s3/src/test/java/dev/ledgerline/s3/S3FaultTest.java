@@ -84,6 +84,23 @@ class S3FaultTest {
     }
 
     @Test
+    void throttlingIsKnownByItsCodeAsWellAsItsStatus() {
+        relay.script(error(400, "ThrottlingException"), error(429, "Unheard"));
+
+        assertThat(store.create("slot", text("mine"))).isTrue();
+    }
+
+    @Test
+    void aReplyThatIsNoWholeListingIsNotTakenForAnEmptyOne() {
+        bucket.direct.create("slot", text("x"));
+        relay.script(
+                answer(200, "<html><body>Maintenance</body></html>"),
+                answer(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"));
+
+        assertThat(store.list("", "", 10)).containsExactly("slot");
+    }
+
+    @Test
     void aPoolFullOfClosedConnectionsFailsNoCall() {
         for (int connection = 0; connection < 32; connection++) {
             relay.script(LOSE_REQUEST);
