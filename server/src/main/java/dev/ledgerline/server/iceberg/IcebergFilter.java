@@ -94,9 +94,16 @@ final class IcebergFilter {
     /** Null for a transform, or a name that is no leaf's. */
     @Nullable
     Leaf leafOf(JsonNode filter) {
-        JsonNode term = filter.path("term");
-        JsonNode name = term.path("type").asText().equals("reference") ? term.path("term") : term;
+        JsonNode operand = either(filter, "term", filter.has("child") ? "child" : "left");
+        boolean isReference = operand.path("type").asText().equals("reference");
+        // Bare text names a column only as a "term". In the newer fields it is a literal.
+        JsonNode name = isReference ? either(operand, "name", "term") : filter.path("term");
         return name.isTextual() ? leaves.get(name.asText().toLowerCase(Locale.ROOT)) : null;
+    }
+
+    /** The specification has an older and a newer spelling for most parts of a term. */
+    private static JsonNode either(JsonNode node, String field, String otherSpelling) {
+        return node.has(field) ? node.get(field) : node.path(otherSpelling);
     }
 
     private Expression term(String type, JsonNode filter) {
@@ -117,15 +124,18 @@ final class IcebergFilter {
 
     private static Expression positiveTerm(String type, Leaf leaf, JsonNode filter) {
         DataType column = leaf.type();
-        JsonNode value = filter.path("value");
+        JsonNode value = either(filter, "value", "right");
+        JsonNode values = filter.path("values").isObject() ? filter.at("/values/values") : filter.path("values");
         if (type.equals("is-nan") && (column == Primitive.FLOAT || column == Primitive.DOUBLE)) {
             return new Expression.Comparison(leaf.path(), Operator.EQUAL, new Literal(Double.NaN));
         }
-        if (type.equals("starts-with") && column == Primitive.STRING && value.isTextual()) {
-            return new Expression.StartsWith(leaf.path(), value.asText());
+        if (type.equals("starts-with")
+                && column == Primitive.STRING
+                && IcebergValues.literal(column, value) instanceof String prefix) {
+            return new Expression.StartsWith(leaf.path(), prefix);
         }
-        if (type.equals("in") && filter.path("values").isArray()) {
-            return in(leaf, filter.path("values"));
+        if (type.equals("in") && values.isArray()) {
+            return in(leaf, values);
         }
         Operator operator = OPERATORS.get(type);
         Object literal = operator == null ? null : IcebergValues.literal(column, value);

@@ -104,6 +104,26 @@ class IcebergCatalogTest {
     }
 
     @Test
+    void theSpecificationsNewerSpellingsPruneToo() {
+        served.commit(served.create("newer"), adds(0, 9));
+        String id = "{'type':'reference','name':'id'}";
+
+        assertThat(planned("{'type':'lt','left':" + id + ",'right':2}")).isEqualTo(2);
+        assertThat(planned("{'type':'eq','left':" + id + ",'right':{'type':'literal','value':2}}"))
+                .isOne();
+        assertThat(planned("{'type':'in','child':" + id
+                        + ",'values':{'type':'literals','values':[1,2,3],'data-type':'long'}}"))
+                .isEqualTo(3);
+        assertThat(planned("{'type':'is-null','child':{'type':'reference','name':'day'}}"))
+                .isZero();
+        assertThat(planned("{'type':'eq','left':'id','right':2}"))
+                .as("text on the left is no column")
+                .isEqualTo(9);
+        assertThat(planned("{'type':'eq','left':" + id + ",'right':" + id + "}"))
+                .isEqualTo(9);
+    }
+
+    @Test
     void aNullPartitionIsNotEqualToAnythingAndNeverLess() {
         String nullDay = adds(9, 10).replace("\"2026-12-01\"", "null");
         served.commit(served.create("nulls"), adds(0, 2) + nullDay);
@@ -233,6 +253,15 @@ class IcebergCatalogTest {
         assertThatThrownBy(() -> catalog.dropTable(name)).hasMessageContaining("read-only");
         assertThatThrownBy(() -> catalog.createTable(TableIdentifier.of(DEFAULT, "new"), table.schema()))
                 .hasMessageContaining("read-only");
+    }
+
+    private static int planned(String filter) {
+        String request = "{\"filter\":" + filter.replace('\'', '"') + "}";
+        return served.send("POST /iceberg/v1/namespaces/default/tables/newer/plan", request)
+                .expect(200)
+                .json()
+                .get("file-scan-tasks")
+                .size();
     }
 
     private static Table load(String name) {
