@@ -53,6 +53,19 @@ class ConnectorTest extends OnSpark {
     }
 
     @Test
+    void oldDatesAreWrittenInTheModernCalendarWhateverTheSessionSays() {
+        sql("SET spark.sql.parquet.datetimeRebaseModeInWrite = LEGACY");
+        try {
+            sql("CREATE TABLE ledger.ancient AS SELECT DATE '1000-01-01' AS day");
+        } finally {
+            sql("RESET spark.sql.parquet.datetimeRebaseModeInWrite");
+        }
+
+        assertThat(number("SELECT count(*) FROM ledger.ancient WHERE day = DATE '1000-01-01'"))
+                .isOne();
+    }
+
+    @Test
     void aMergeRewritesOnlyTheFilesThatHoldAMatch() {
         createTens("narrow");
         List<String> before = paths("narrow", null);
