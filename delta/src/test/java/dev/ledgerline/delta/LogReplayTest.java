@@ -84,6 +84,39 @@ class LogReplayTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'minReaderVersion':1                                      | n
+            'minReaderVersion':2                                      | col-1
+            'minReaderVersion':3,'readerFeatures':['deletionVectors'] | n
+            'minReaderVersion':3,'readerFeatures':['columnMapping']   | col-1
+            """)
+    void columnMappingCountsOnlyUnderAProtocolThatHasIt(String protocol, String nameInFiles) throws IOException {
+        String mapping = ",'metadata':{'delta.columnMapping.id':1,'delta.columnMapping.physicalName':'col-1'}";
+        String metadata =
+                withSetting("delta.columnMapping.mode", "name").replace("}]", mapping.replace("'", "\\'") + "}]");
+        commit(1, "{'protocol':{" + protocol + "}}", metadata);
+
+        workspace.importFrom(source);
+
+        assertThat(workspace.describe().definition().schema().get(0).physicalName())
+                .isEqualTo(nameInFiles);
+    }
+
+    @Test
+    void aTableWhoseNewestCommitsMayLieWithACoordinatorIsRefused() throws IOException {
+        commit(1, withSetting("delta.coordinatedCommits.commitCoordinator-preview", "dynamodb"));
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("commit coordinator");
+    }
+
+    @Test
+    void aVoidColumnIsRefusedWithItsType() throws IOException {
+        commit(1, METADATA.replace("long", "void"));
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("void");
+    }
+
     @Test
     void onlyUnexpiredRemovalsAreCarriedOver() throws IOException {
         commit(1, add("a", 1), add("b", 1), add("c", 1));
@@ -192,5 +225,9 @@ class LogReplayTest {
     private void write(String name, String... actions) throws IOException {
         String text = "{'commitInfo':{}}\n" + String.join("\n", actions);
         Files.writeString(source.resolve("_delta_log").resolve(name), text.replace('\'', '"'));
+    }
+
+    private static String withSetting(String name, String value) {
+        return METADATA.replace("'id':'one'", "'id':'one','configuration':{'" + name + "':'" + value + "'}");
     }
 }

@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
 
 /** The protocol and metadata of a Delta table's newest version. */
 public final class TableHeader {
+    private static final int MAPPING_READER_VERSION = 2;
     private static final int NEWEST_READER_VERSION = 3;
     private static final Set<String> READER_FEATURES =
             Set.of("columnMapping", "deletionVectors", "timestampNtz", "v2Checkpoint", "vacuumProtocolCheck");
@@ -91,6 +92,11 @@ public final class TableHeader {
         if (version > NEWEST_READER_VERSION) {
             throw badRequest("The Delta table needs minReaderVersion " + version + ". Import reads up to 3.");
         }
+        // Only writers are asked to know this feature, but without it a reader can miss the newest commits.
+        if (!setting("delta.coordinatedCommits.commitCoordinator-preview", "").isEmpty()) {
+            throw badRequest("The Delta table has a commit coordinator, so its folder may lack its newest commits."
+                    + " Remove it with ALTER TABLE ... DROP FEATURE 'coordinatedCommits-preview'.");
+        }
         for (JsonNode feature : protocol.path("readerFeatures")) {
             if (!READER_FEATURES.contains(feature.asText())) {
                 throw badRequest(
@@ -100,8 +106,12 @@ public final class TableHeader {
         }
     }
 
+    /** The setting counts only under a protocol that has the feature. */
     private String mappingMode() {
-        return setting("delta.columnMapping.mode", "none");
+        boolean supported = protocol.path("minReaderVersion").asInt() == MAPPING_READER_VERSION
+                || protocol.path("readerFeatures").valueStream().anyMatch(feature -> feature.asText()
+                        .equals("columnMapping"));
+        return supported ? setting("delta.columnMapping.mode", "none") : "none";
     }
 
     private Duration retention() {
