@@ -115,7 +115,7 @@ public final class Json {
         }
         if (failure instanceof InvalidFormatException invalid && invalid.getTargetType() == Duration.class) {
             return "\"" + pathOf(invalid)
-                    + "\" must be a period in days, hours, minutes or seconds, such as P7D or PT12H.";
+                    + "\" must be a period in weeks, days, hours, minutes or seconds, such as P7D or PT12H.";
         }
         if (failure instanceof MismatchedInputException mismatch) {
             return mismatch.getPath().isEmpty()

@@ -1,5 +1,6 @@
 package dev.ledgerline.command;
 
+import dev.ledgerline.api.Periods;
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
@@ -10,7 +11,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Reads periods such as {@code 250ms}, {@code 30s}, {@code 5m}, {@code 12h}, {@code 7d}, or ISO 8601's {@code P7D}. */
 public final class Period implements ITypeConverter<Duration> {
-    private static final Pattern SHORT = Pattern.compile("([0-9]{1,9})(ms|s|m|h|d)");
+    private static final Pattern SHORT = Pattern.compile("([0-9]{1,9})(ms|s|m|h|d|w)");
 
     @Override
     public Duration convert(String text) {
@@ -22,13 +23,15 @@ public final class Period implements ITypeConverter<Duration> {
                 case "s" -> Duration.ofSeconds(amount);
                 case "m" -> Duration.ofMinutes(amount);
                 case "h" -> Duration.ofHours(amount);
+                case "w" -> Duration.ofDays(7 * amount);
                 default -> Duration.ofDays(amount);
             };
         }
         try {
-            return Duration.parse(text.strip());
+            return Periods.parse(text);
         } catch (DateTimeParseException e) {
-            throw new TypeConversionException("'" + text + "' is not a period such as 30s, 12h, 7d or P7D");
+            throw new TypeConversionException("'" + text
+                    + "' is not a period such as 30s, 12h, 7d, 2w or P7D. Months and years have no fixed length");
         }
     }
 }
