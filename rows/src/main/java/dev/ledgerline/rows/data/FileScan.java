@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.data;
 
 import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
@@ -39,18 +40,21 @@ public final class FileScan {
             String nulls = Sql.list(table.schema(), column -> as(Sql.cast("NULL", column.type()), column));
             return "SELECT %s, 0 AS %s WHERE false".formatted(nulls, FILE_NUMBER);
         }
+        boolean foreign = !files.stream()
+                .allMatch(file -> PartitionPaths.isOwn(file.entry().path()));
         StringJoiner columns = new StringJoiner(", ");
         for (int i = 0; i < table.schema().size(); i++) {
             Field column = table.schema().get(i);
             DataType type = column.type();
+            String stored = foreign && mayHaveUnorderedBounds(type) ? withoutBounds("c" + i) : "c" + i;
             String value = table.partitionBy().contains(column.name())
                     ? partitionValue(engine, column, files)
-                    : Reshape.RENAME.value("c" + i, Types.physical(type), Types.plain(type), column.name());
+                    : Reshape.RENAME.value(stored, Types.physical(type), Types.plain(type), column.name());
             columns.add(as(value, column));
         }
-        String stored = stored(
+        String source = stored(
                 engine, table.schema(), files.stream().map(LocalFile::path).toList());
-        return "SELECT %s, file_index::INTEGER AS %s FROM %s".formatted(columns, FILE_NUMBER, stored);
+        return "SELECT %s, file_index::INTEGER AS %s FROM %s".formatted(columns, FILE_NUMBER, source);
     }
 
     /** Reads the columns as stored, named c0, c1 and so on: a column's own name could hide DuckDB's file_index. */
@@ -64,6 +68,19 @@ public final class FileScan {
         // Other writers leave NaN out of a row group's maximum, so DuckDB must not skip groups by it.
         return "read_parquet(%s, schema = %s, hive_partitioning = false, can_have_nan = true)"
                 .formatted(engine.fileList(paths), schema);
+    }
+
+    /** Old writers order text as signed bytes, and any may misorder INT96. DuckDB skips row groups by both all the same. */
+    private static boolean mayHaveUnorderedBounds(DataType type) {
+        if (type instanceof DataType.Struct struct) {
+            return struct.fields().stream().anyMatch(field -> mayHaveUnorderedBounds(field.type()));
+        }
+        return type == Primitive.STRING || type == Primitive.BINARY || type == Primitive.TIMESTAMP;
+    }
+
+    /** The same value, of which DuckDB's optimiser knows nothing. */
+    private static String withoutBounds(String value) {
+        return "list_transform([" + value + "], lambda same: same)[1]";
     }
 
     private static String partitionValue(Engine engine, Field column, List<LocalFile> files) {

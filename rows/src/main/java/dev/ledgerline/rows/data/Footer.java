@@ -52,13 +52,14 @@ public final class Footer {
         }
     }
 
-    /** The footers of distinct files, in their order. */
+    /** The footers of distinct files, in their order. INT96 bounds are left out, since writers order them in any way. */
     public static List<Footer> read(Engine engine, TableDefinition table, List<Path> paths) {
         Map<String, Optional<Leaf>> leaves = leavesByStoredPath(table);
         Map<String, String> chunks = new HashMap<>();
         engine.forEachRow("""
                 SELECT file_name, to_json(list([column_id::VARCHAR, row_group_num_rows::VARCHAR, path_in_schema,
-                    stats_null_count::VARCHAR, stats_nan_count::VARCHAR, stats_min_value, stats_max_value]))
+                    stats_null_count::VARCHAR, stats_nan_count::VARCHAR,
+                    if(type = 'INT96', NULL, stats_min_value), if(type = 'INT96', NULL, stats_max_value)]))
                 FROM parquet_metadata(%s) GROUP BY file_name""".formatted(engine.fileList(paths)), row -> chunks.put(row.getString(1), row.getString(2)));
         return paths.parallelStream()
                 .map(path ->

@@ -159,7 +159,8 @@ public final class ParquetSchemas {
         if (name.startsWith("DECIMAL")) {
             return DataType.parse(name);
         }
-        converted |= CONVERTED.containsKey(name);
+        boolean isHalf = name.equals("FLOAT") && !element.physicalType().equals("FLOAT");
+        converted |= isHalf || CONVERTED.containsKey(name);
         DataType type = SAME.getOrDefault(name, CONVERTED.get(name));
         if (type == null) {
             throw LedgerlineException.badRequest(
