@@ -6,11 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.append.AppendReport;
+import dev.ledgerline.rows.data.LocalFile;
+import dev.ledgerline.rows.data.NewFiles;
+import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.source.TextOptions;
 import dev.ledgerline.s3.S3Server;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -92,6 +102,38 @@ class AppendTest {
 
         assertThat(cluster.append("t", "id\n2\n").absentColumns()).containsExactly("note");
         assertThat(cluster.select("FROM t")).containsExactly("(1, NULL)", "(2, NULL)");
+    }
+
+    @Test
+    void vacuumDeletesWhatAKilledAppendLeftAndItsLateCommitIsRefused() throws IOException {
+        cluster.append("t", "id\n1\n");
+        TableInfo table = cluster.client.table("t").describe();
+        Path folder = Path.of(table.location());
+        LocalFile written = new LocalFile(DataFile.of("day=1/stored", 1), cluster.file("x"));
+        NewFiles uncommitted = new NewFiles(new TableFolder(table.location()), table.id(), List.of(written));
+        Path halfWritten = Files.createFile(folder.resolve("day=1/.ledgerline-tmp-1"));
+        Files.setLastModifiedTime(halfWritten, FileTime.fromMillis(0));
+        String note = cluster.store("t").list("_staging/", "", 1).get(0);
+        Files.move(folder.resolve(note), folder.resolve(note.replaceFirst("\\d{15}", "0".repeat(15))));
+
+        assertThat(cluster.client.table("t").vacuum(false, path -> {}).files()).isOne();
+
+        assertThat(halfWritten).doesNotExist();
+        assertThat(cluster.storedPaths("t")).isEqualTo(cluster.livePaths("t"));
+        assertThatThrownBy(() -> cluster.client.table("t").commit(Actions.of(uncommitted.entries(), List.of())))
+                .hasMessageContaining("vacuum");
+    }
+
+    @Test
+    void textOptionsSayHowAFileIsSpelled() {
+        TextOptions european = new TextOptions(null, "dd/MM/yyyy", true, "-");
+
+        cluster.rows.append(
+                "t",
+                List.of(cluster.file("day;kg\n01/12/2026;1.500\n02/12/2026;-\n")),
+                AppendOptions.DEFAULTS.withText(european));
+
+        assertThat(cluster.select("FROM t")).containsExactly("(2026-12-01, 1500)", "(2026-12-02, NULL)");
     }
 
     @Test

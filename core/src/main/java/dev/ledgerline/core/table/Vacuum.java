@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Deletes the data files whose latest removal has expired. Their paths are claimed in the log first, so a vacuum that
+ * Deletes the data files whose latest removal has expired, and {@link Orphans}. Their paths are claimed in the log first, so a vacuum that
  * is paused for any time cannot delete a file that was added again. Thread-safe.
  */
 public final class Vacuum {
@@ -93,6 +93,7 @@ public final class Vacuum {
             while (round(state)) {
                 state = dryRun ? state : table.current();
             }
+            new Orphans(table, dataFiles, router).run(dryRun, this::flush);
             return new VacuumReport(files, dryRun);
         }
 
@@ -149,6 +150,7 @@ public final class Vacuum {
                 batch.add(entries.cursor().path());
                 if (batch.size() == DELETES_AT_ONCE) {
                     flush(batch);
+                    batch.clear();
                 }
             }
             flush(batch);
@@ -162,7 +164,6 @@ public final class Vacuum {
             }
             paths.forEach(deleted);
             files += paths.size();
-            paths.clear();
         }
     }
 }

@@ -28,7 +28,8 @@ public final class Claims {
     }
 
     /**
-     * Exchanges expired removal records for a claim on the dead paths among them.
+     * Exchanges expired removal records for a claim on the dead paths among them, or spent claims for one that holds
+     * their paths and more.
      *
      * @throws LedgerlineException {@code conflict} if one of the paths has been added or removed again, or the records
      *     have changed
@@ -65,18 +66,22 @@ public final class Claims {
                         .mapToLong(DatedRun::newestVersion)
                         .max()
                         .orElse(0);
-                if (records.size() < consumed.size()
+                List<Claim> claims = new ArrayList<>(layout.claims());
+                claims.removeIf(claim -> dead != null
+                        && claim.status() == Claim.Status.SPENT
+                        && consumed.contains(claim.ref().id()));
+                int spent = layout.claims().size() - claims.size();
+                if (records.size() + spent < consumed.size()
                         || !records.stream().allMatch(run -> run.hasExpired(retention, table.nowMillis()))
                         || draft.merges().stream().anyMatch(merge -> merge.readVersion() < oldestVersion)
                         || isInUse(draft)) {
                     throw LedgerlineException.conflict(
                             "The table changed under the vacuum. Run it again.", draft.version());
                 }
-                List<Claim> claims = new ArrayList<>(layout.claims());
                 if (dead != null) {
                     claims.add(new Claim(dead, Claim.Status.OWNED));
                 }
-                return List.of(new Entry.Claimed(consumed, claims, oldestVersion));
+                return List.of(new Entry.Claimed(DatedRun.ids(records), claims, oldestVersion));
             }
 
             private boolean isInUse(TableState state) {

@@ -10,12 +10,15 @@ import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Spill;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Works out which paths of some expired removal records are dead for good. Holds a spill until it is closed. */
+/** Works out which of some paths no retained version lists. Holds a spill until it is closed. */
 public final class DeadFiles implements AutoCloseable {
     private final Spill spill;
     private final Storage scratch;
@@ -31,8 +34,22 @@ public final class DeadFiles implements AutoCloseable {
      * The paths of {@code expired} whose latest removal this is: those that are not live, and not in {@code others}.
      */
     public MaskedRun among(List<DatedRun> expired, Snapshot files, List<DatedRun> others) {
-        RunRef all = Objects.requireNonNull(
-                scratch.merge(storage.openWhole(DatedRun.refs(expired)), 0, Cores.Priority.BULK));
+        return withoutThoseIn(storage.openWhole(DatedRun.refs(expired)), files, others);
+    }
+
+    /** Those of {@code paths}, of which there is at least one, that are neither live nor in a removal record. */
+    public MaskedRun unknownAmong(Set<String> paths, TableState state) {
+        try (ChangeBuilder sorter = new ChangeBuilder(state.definition(), scratch.runs(), 0, storage.resources())) {
+            paths.forEach(sorter::remove);
+            return withoutThoseIn(
+                    scratch.openWhole(sorter.finish().removes()),
+                    state.files(),
+                    state.layout().removals());
+        }
+    }
+
+    private MaskedRun withoutThoseIn(List<MaskedRun> candidates, Snapshot files, List<DatedRun> others) {
+        RunRef all = Objects.requireNonNull(scratch.merge(candidates, 0, Cores.Priority.BULK));
         Run run = scratch.runs().open(all);
         PathSet paths = new PathSet(storage, List.of(MaskedRun.whole(run)));
         RoaringBitmap spared = new PathSet(scratch, files.openOnly(paths.liveRowsIn(files), storage))

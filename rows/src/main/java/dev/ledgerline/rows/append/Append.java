@@ -14,6 +14,7 @@ import dev.ledgerline.rows.data.Commits;
 import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.Footer;
 import dev.ledgerline.rows.data.LocalFile;
+import dev.ledgerline.rows.data.NewFiles;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.source.Source;
@@ -52,14 +53,14 @@ public final class Append {
                 return copy(files);
             }
             TableInfo info = existing != null ? existing : table.describe();
-            List<DataFile> entries = LocalFile.entries(written);
-            TableFolder folder = new TableFolder(info.location());
-            folder.publish(written);
-            long version = commitOrDiscard(info, entries, folder);
+            NewFiles stored = new NewFiles(new TableFolder(info.location()), info.id(), written);
+            List<DataFile> entries = stored.entries();
+            long version = commitOrDiscard(info, stored);
             if (lostToItsRepeat(entries, version)) {
-                folder.discard(entries);
+                stored.discard();
                 return AppendReport.repeatedAt(version);
             }
+            stored.keep();
             List<String> absent = definition.schema().stream()
                     .filter(column -> !source.columns().contains(column))
                     .map(Field::name)
@@ -140,11 +141,11 @@ public final class Append {
                 .toList();
     }
 
-    private long commitOrDiscard(TableInfo info, List<DataFile> entries, TableFolder folder) {
+    private long commitOrDiscard(TableInfo info, NewFiles stored) {
         try {
-            return commit(info, entries);
+            return commit(info, stored.entries());
         } catch (LedgerlineException e) {
-            folder.discardIfRefused(e, entries);
+            stored.discardIfRefused(e);
             throw e;
         }
     }

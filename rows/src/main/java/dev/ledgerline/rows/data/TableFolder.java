@@ -93,13 +93,6 @@ public final class TableFolder {
         store.delete(files.stream().map(DataFile::path).toList());
     }
 
-    /** Deletes the new files of a commit that failed, unless the failure leaves open whether it happened. */
-    public void discardIfRefused(LedgerlineException failure, List<DataFile> files) {
-        if (failure.code().status() < 500) {
-            discardAfter(failure, files);
-        }
-    }
-
     private void discardAfter(LedgerlineException failure, List<DataFile> files) {
         try {
             discard(files);

@@ -13,6 +13,7 @@ import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
+import dev.ledgerline.rows.data.NewFiles;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import java.util.List;
@@ -78,13 +79,14 @@ public final class Optimize {
         if (files.isEmpty()) {
             return;
         }
-        List<DataFile> packed = rewrite(files);
+        NewFiles packed = rewrite(files);
         // A merge that opened during the rewrite would have to start again.
         if (planned.without(files).size() == files.size() && tryCommit(files, packed)) {
             packedFiles += files.size();
-            newFiles += packed.size();
+            newFiles += packed.entries().size();
+            packed.keep();
         } else {
-            folder.discard(packed);
+            packed.discard();
             contestedFiles += files.size();
         }
     }
@@ -98,20 +100,19 @@ public final class Optimize {
                 .toList();
     }
 
-    private List<DataFile> rewrite(List<DataFile> files) {
+    private NewFiles rewrite(List<DataFile> files) {
         try (Engine engine = Engine.open()) {
             String rows = FileScan.of(engine, read.definition(), folder.fetch(files, engine.scratch()));
             List<LocalFile> written = new FileWriter(engine, read.definition(), 2 * targetBytes).write(rows);
-            folder.publish(written);
-            return LocalFile.entries(written);
+            return new NewFiles(folder, read.id(), written);
         }
     }
 
-    private boolean tryCommit(List<DataFile> files, List<DataFile> packed) {
+    private boolean tryCommit(List<DataFile> files, NewFiles packed) {
         try {
             version = table.commit(
                     Actions.buffered(actions -> {
-                        packed.forEach(file -> actions.add(file.withDataChange(false)));
+                        packed.entries().forEach(file -> actions.add(file.withDataChange(false)));
                         files.forEach(file -> actions.remove(file.path(), false));
                     }),
                     commit);
@@ -120,7 +121,7 @@ public final class Optimize {
             if (e.code() == ErrorCode.CONFLICT) {
                 return false;
             }
-            folder.discardIfRefused(e, packed);
+            packed.discardIfRefused(e);
             throw e;
         }
     }

@@ -1,0 +1,120 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.run.KeyMerge;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.vacuum.DeadFiles;
+import dev.ledgerline.core.vacuum.WriteNotes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The part of a vacuum that deletes the files which a writer noted and never committed. That writer may only be paused,
+ * so their paths are claimed for good: its commit is then refused, however late it comes. Each such claim takes in the
+ * earlier ones, so that commits have only one to look at.
+ */
+final class Orphans {
+    private static final int NOTES_PER_ROUND = 8;
+
+    private final TableLog table;
+    private final Storage storage;
+    private final Store dataFiles;
+    private final Router router;
+    private final WriteNotes notes;
+
+    Orphans(TableLog table, Store dataFiles, Router router) {
+        this.table = table;
+        this.storage = table.storage();
+        this.dataFiles = dataFiles;
+        this.router = router;
+        this.notes = new WriteNotes(dataFiles, storage.platform());
+    }
+
+    /** Hands {@code delete} the files that may go, a batch at a time. A dry run leaves the log and the notes alone. */
+    void run(boolean dryRun, Consumer<List<String>> delete) {
+        for (List<String> overdue = notes.overdue("", NOTES_PER_ROUND);
+                !overdue.isEmpty();
+                overdue = notes.overdue(overdue.get(overdue.size() - 1), NOTES_PER_ROUND)) {
+            round(overdue, dryRun, delete);
+            if (!dryRun) {
+                dataFiles.delete(overdue);
+            }
+        }
+    }
+
+    private void round(List<String> overdue, boolean dryRun, Consumer<List<String>> delete) {
+        TableState state = table.current();
+        Set<String> noted = new HashSet<>();
+        overdue.forEach(note -> noted.addAll(notes.pathsIn(note, state.id())));
+        if (noted.isEmpty()) {
+            return;
+        }
+        try (DeadFiles deadFiles = new DeadFiles(storage)) {
+            MaskedRun dead = deadFiles.unknownAmong(noted, state);
+            if (dead.liveRows() == 0) {
+                return;
+            }
+            if (dryRun) {
+                delete.accept(storedAmong(pathsOf(dead)));
+                return;
+            }
+            RunRef claim = claimForGood(dead, state);
+            List<String> paths = pathsOf(dead);
+            delete.accept(storedAmong(paths));
+            removeHalfWritten(paths);
+            router.send(new Request.FinishClaim(claim.id()));
+        }
+    }
+
+    private RunRef claimForGood(MaskedRun dead, TableState state) {
+        List<RunRef> spent = state.layout().claims().stream()
+                .filter(claim -> claim.status() == Claim.Status.SPENT)
+                .map(Claim::ref)
+                .toList();
+        List<MaskedRun> all = new ArrayList<>(storage.openWhole(spent));
+        all.add(dead);
+        RunRef claim = Objects.requireNonNull(storage.merge(all, state.slot(), Cores.Priority.BULK));
+        router.send(new Request.MakeClaim(spent.stream().map(RunRef::id).toList(), claim));
+        // A claim that has been shared is never dropped.
+        router.send(new Request.ShareClaim(claim.id()));
+        return claim;
+    }
+
+    private List<String> storedAmong(List<String> paths) {
+        boolean[] stored = new boolean[paths.size()];
+        storage.resources().cores().forEachBlocking(stored.length, i -> stored[i] = dataFiles.size(paths.get(i)) >= 0);
+        return IntStream.range(0, stored.length)
+                .filter(i -> stored[i])
+                .mapToObj(paths::get)
+                .toList();
+    }
+
+    /** A directory store removes the temporary files of dead writers from each folder that it lists. */
+    private void removeHalfWritten(List<String> paths) {
+        if (!dataFiles.isRemote()) {
+            paths.stream()
+                    .map(path -> path.substring(0, path.lastIndexOf('/') + 1))
+                    .distinct()
+                    .forEach(dataFiles::folders);
+        }
+    }
+
+    private static List<String> pathsOf(MaskedRun run) {
+        List<String> paths = new ArrayList<>();
+        for (KeyMerge entries = new KeyMerge(List.of(run), 1 << 16); entries.advance(); ) {
+            paths.add(entries.cursor().path());
+        }
+        return paths;
+    }
+}

@@ -1,0 +1,76 @@
+package dev.ledgerline.core.vacuum;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.Json;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.store.Store;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+
+/**
+ * The notes in which a writer lists its data files before it stores them, so that vacuum can find them if the writer
+ * dies. A note is only a hint: whether a listed file may go is decided in the log. Thread-safe.
+ */
+public final class WriteNotes {
+    /** A writer that is slower than this may lose its files, and its commit is then refused. */
+    public static final Duration PATIENCE = Duration.ofDays(1);
+
+    private static final String PREFIX = "_staging/write-";
+    private static final int PATHS_PER_NOTE = 1_000;
+
+    private final Store folder;
+    private final Platform platform;
+
+    private record Note(String tableId, List<String> paths) {}
+
+    /** @param folder the table's, where its data files lie */
+    public WriteNotes(Store folder, Platform platform) {
+        this.folder = folder;
+        this.platform = platform;
+    }
+
+    /** Returns the names of the new notes. The writer deletes them once its files are committed or deleted. */
+    public List<String> write(String tableId, List<String> paths) {
+        List<String> names = new ArrayList<>();
+        for (int from = 0; from < paths.size(); from += PATHS_PER_NOTE) {
+            Note note = new Note(tableId, paths.subList(from, Math.min(paths.size(), from + PATHS_PER_NOTE)));
+            String name = startOfNames(platform.nowMillis()) + new UUID(platform.randomLong(), platform.randomLong());
+            folder.create(name, ByteBuffer.wrap(Json.toBytes(note)));
+            names.add(name);
+        }
+        return names;
+    }
+
+    /** The oldest notes after {@code startAfter} whose writers have had their time. */
+    public List<String> overdue(String startAfter, int limit) {
+        String tooYoung = startOfNames(platform.nowMillis() - PATIENCE.toMillis());
+        return folder.list(PREFIX, startAfter, limit).stream()
+                .filter(name -> name.compareTo(tooYoung) < 0)
+                .toList();
+    }
+
+    /** None if the note is gone, or if it is that of a dropped table, whose log no longer tells what was committed. */
+    public List<String> pathsIn(String name, String tableId) {
+        byte[] json = folder.read(name);
+        try {
+            Note note = json == null ? null : Json.mapper().readValue(json, Note.class);
+            return note != null && tableId.equals(note.tableId) && note.paths != null ? note.paths : List.of();
+        } catch (IOException damaged) {
+            throw new LedgerlineException(
+                    ErrorCode.CORRUPT,
+                    "The note " + folder.location() + "/" + name + " is damaged. Delete it: no version needs it.",
+                    damaged);
+        }
+    }
+
+    /** Names sort by time. */
+    private static String startOfNames(long millis) {
+        return String.format(Locale.ROOT, "%s%015d-", PREFIX, Math.max(0, millis));
+    }
+}
