@@ -8,12 +8,14 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Period;
 import java.time.format.DateTimeParseException;
-import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Periods as ISO 8601 text. */
 public final class Periods {
+    private static final Pattern WEEKS = Pattern.compile("P(\\d{1,6})W(.{0,14})", Pattern.CASE_INSENSITIVE);
+
     private Periods() {}
 
     /**
@@ -22,22 +24,12 @@ public final class Periods {
      * @throws DateTimeParseException for anything else, months and years included
      */
     public static Duration parse(String text) {
-        String period = text.strip().toUpperCase(Locale.ROOT);
-        int afterWeeks = period.indexOf('W') + 1;
-        if (afterWeeks == 0) {
-            return Duration.parse(period);
+        Matcher weeks = WEEKS.matcher(text.strip());
+        if (!weeks.matches()) {
+            return Duration.parse(text.strip());
         }
-        try {
-            Period weeks = Period.parse(period.substring(0, afterWeeks));
-            Duration rest =
-                    afterWeeks == period.length() ? Duration.ZERO : Duration.parse("P" + period.substring(afterWeeks));
-            if (weeks.toTotalMonths() == 0 && !weeks.isNegative()) {
-                return rest.plusDays(weeks.getDays());
-            }
-        } catch (ArithmeticException tooLong) {
-            // Refused below.
-        }
-        throw new DateTimeParseException("The period has no fixed length, or is out of range.", text, 0);
+        Duration rest = weeks.group(2).isEmpty() ? Duration.ZERO : Duration.parse("P" + weeks.group(2));
+        return rest.plusDays(7L * Integer.parseInt(weeks.group(1)));
     }
 
     /** Spells a week {@code P7D}, as people do, where the JDK has {@code PT168H}. */
