@@ -9,6 +9,11 @@
   <artifactId>ledgerline-iceberg-test</artifactId>
   <description>Tests only: stock Spark and Iceberg read Ledgerline's tables, without its connector</description>
 
+  <properties>
+    <maven.install.skip>true</maven.install.skip>
+    <maven.deploy.skip>true</maven.deploy.skip>
+  </properties>
+
   <dependencies>
     <!-- First, so that tests run on Spark's own versions of the libraries that it chooses. -->
     <dependency>
