@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A merge and how far it has come.
  *
  * @param files how many files it planned
- * @param state {@link #OPEN}, {@link #COMMITTED} or {@link #ABANDONED}
+ * @param state {@link #OPEN} or {@link #COMMITTED}; an abandoned merge is {@code not_found}
  * @param missingTasks the tasks that have no result yet
  * @param version the version that it became, once committed
  * @param slot the log slot that its result runs must carry
@@ -31,7 +31,6 @@ public record MergeInfo(
 
     public static final String OPEN = "open";
     public static final String COMMITTED = "committed";
-    public static final String ABANDONED = "abandoned";
 
     public MergeInfo {
         work = JsonValues.absentIfNull(work);

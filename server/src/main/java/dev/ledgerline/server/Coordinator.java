@@ -89,12 +89,12 @@ public final class Coordinator implements AutoCloseable {
         listener.serve(new Site(routes, guard::check, IcebergCatalog::errorFormat));
         maintenance = own(Maintenance.start(ledger));
 
-        Chores chores = own(new Chores());
-        chores.every(Duration.ofMillis(250), listener::enforceDeadlines);
-        chores.every(Duration.ofMillis(50), watch::poll);
-        chores.every(Monitor.SAMPLE_PERIOD, monitor::sample);
+        Ticker ticker = own(new Ticker());
+        ticker.every(Duration.ofMillis(250), listener::enforceDeadlines);
+        ticker.every(Duration.ofMillis(50), watch::poll);
+        ticker.every(Monitor.SAMPLE_PERIOD, monitor::sample);
         if (tokens != null) {
-            chores.every(Duration.ofSeconds(1), tokens::reload);
+            ticker.every(Duration.ofSeconds(1), tokens::reload);
         }
         LOG.info("Serving {} at {} with {} of heap", store.location(), url, Sizes.describe(config.heapBytes()));
         if (!address.isLoopback() && tls == null) {

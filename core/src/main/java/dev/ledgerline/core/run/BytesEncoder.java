@@ -69,7 +69,7 @@ final class BytesEncoder {
     private int idOf(BytesVector values, int[] rows, int position, long[] valueIds) {
         int start = values.starts[rows[position]];
         int length = values.lengths[rows[position]];
-        int slot = start * 0x9E3779B9 >>> (Integer.SIZE - SLICE_BITS);
+        int slot = (start * 0x9E3779B9) >>> (Integer.SIZE - SLICE_BITS);
         int earlier = positionOfSlice[slot];
         if (earlier < position && values.starts[rows[earlier]] == start && values.lengths[rows[earlier]] == length) {
             return (int) valueIds[earlier];

@@ -25,8 +25,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Deletes the data files whose latest removal has expired, and {@link Orphans}. Their paths are claimed in the log first, so a vacuum that
- * is paused for any time cannot delete a file that was added again. Thread-safe.
+ * Deletes the data files whose latest removal has expired, and {@link Orphans}. Their paths are claimed in the log
+ * first, so a vacuum that is paused for any time cannot delete a file that was added again. Thread-safe.
  */
 public final class Vacuum {
     private static final long RECORDS_PER_ROUND = 1 << 24;
@@ -158,8 +158,7 @@ public final class Vacuum {
 
         private void flush(List<String> paths) {
             if (!dryRun) {
-                // A commit may name a file that no store can hold. Failing on it would stop every later vacuum at this
-                // claim.
+                // A commit may name a file that no store can hold, which must not stop every later vacuum.
                 dataFiles.delete(paths.stream().filter(Names::isValid).toList());
             }
             paths.forEach(deleted);

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The sequencer's side of vacuum. Each step may be asked for twice. Thread-safe. */
 public final class Claims {
+    /** Look-ups that the sequencer may do itself. */
+    private static final long QUICK_PROBES = 20_000;
+
     private final TableLog table;
 
     public Claims(TableLog table) {
@@ -35,62 +38,7 @@ public final class Claims {
      *     have changed
      */
     public void claim(List<RunId> consumed, @Nullable RunRef dead) {
-        PathSet paths = PathSet.of(table.storage(), Stream.ofNullable(dead).toList());
-        table.sequencer().submit(new Proposal() {
-            @Override
-            public void prepare(TableState recent) {
-                if (dead != null && TableLog.isFresh(recent, dead.id().bornSlot())) {
-                    isInUse(recent);
-                }
-            }
-
-            @Override
-            public boolean isPreparedFor(TableState draft) {
-                return paths.probesLeft(draft.files()) <= 20_000;
-            }
-
-            @Override
-            public List<Entry> decide(TableState draft) {
-                Layout layout = draft.requireTable(table.name()).layout();
-                if (layout.claims().stream().anyMatch(claim -> claim.ref().equals(dead))) {
-                    return List.of();
-                }
-                if (dead != null) {
-                    TableLog.requireFresh(draft, dead.id().bornSlot());
-                }
-                List<DatedRun> records = layout.removals().stream()
-                        .filter(run -> consumed.contains(run.id()))
-                        .toList();
-                Duration retention = draft.definition().retention();
-                long oldestVersion = records.stream()
-                        .mapToLong(DatedRun::newestVersion)
-                        .max()
-                        .orElse(0);
-                List<Claim> claims = new ArrayList<>(layout.claims());
-                claims.removeIf(claim -> dead != null
-                        && claim.status() == Claim.Status.SPENT
-                        && consumed.contains(claim.ref().id()));
-                int spent = layout.claims().size() - claims.size();
-                if (records.size() + spent < consumed.size()
-                        || !records.stream().allMatch(run -> run.hasExpired(retention, table.nowMillis()))
-                        || draft.merges().stream().anyMatch(merge -> merge.readVersion() < oldestVersion)
-                        || isInUse(draft)) {
-                    throw LedgerlineException.conflict(
-                            "The table changed under the vacuum. Run it again.", draft.version());
-                }
-                if (dead != null) {
-                    claims.add(new Claim(dead, Claim.Status.OWNED));
-                }
-                return List.of(new Entry.Claimed(DatedRun.ids(records), claims, oldestVersion));
-            }
-
-            private boolean isInUse(TableState state) {
-                List<DatedRun> others = state.layout().removals().stream()
-                        .filter(run -> !consumed.contains(run.id()))
-                        .toList();
-                return !paths.liveRowsIn(state.files()).isEmpty() || paths.meets(DatedRun.refs(others));
-            }
-        });
+        table.sequencer().submit(new NewClaim(consumed, dead));
     }
 
     /** Lets the caller finish another vacuum's claim. Returns false if that one has finished it. */
@@ -117,5 +65,71 @@ public final class Claims {
                     ? List.of()
                     : List.of(new Entry.Claimed(List.of(), claims, 0));
         });
+    }
+
+    private final class NewClaim implements Proposal {
+        private final List<RunId> consumed;
+        private final @Nullable RunRef dead;
+        private final PathSet paths;
+
+        NewClaim(List<RunId> consumed, @Nullable RunRef dead) {
+            this.consumed = consumed;
+            this.dead = dead;
+            this.paths = PathSet.of(table.storage(), Stream.ofNullable(dead).toList());
+        }
+
+        @Override
+        public void prepare(TableState recent) {
+            if (dead != null && TableLog.isFresh(recent, dead.id().bornSlot())) {
+                isInUse(recent);
+            }
+        }
+
+        @Override
+        public boolean isPreparedFor(TableState draft) {
+            return paths.probesLeft(draft.files()) <= QUICK_PROBES;
+        }
+
+        @Override
+        public List<Entry> decide(TableState draft) {
+            Layout layout = draft.requireTable(table.name()).layout();
+            if (layout.claims().stream().anyMatch(claim -> claim.ref().equals(dead))) {
+                return List.of();
+            }
+            List<Claim> claims = new ArrayList<>(layout.claims());
+            if (dead != null) {
+                TableLog.requireFresh(draft, dead.id().bornSlot());
+                claims.removeIf(claim -> claim.status() == Claim.Status.SPENT
+                        && consumed.contains(claim.ref().id()));
+            }
+            List<DatedRun> records = layout.removals().stream()
+                    .filter(run -> consumed.contains(run.id()))
+                    .toList();
+            int found = records.size() + layout.claims().size() - claims.size();
+            long oldestVersion =
+                    records.stream().mapToLong(DatedRun::newestVersion).max().orElse(0);
+            if (found < consumed.size() || !mayGo(records, oldestVersion, draft) || isInUse(draft)) {
+                throw LedgerlineException.conflict(
+                        "The table changed under the vacuum. Run it again.", draft.version());
+            }
+            if (dead != null) {
+                claims.add(new Claim(dead, Claim.Status.OWNED));
+            }
+            return List.of(new Entry.Claimed(DatedRun.ids(records), claims, oldestVersion));
+        }
+
+        /** Whether neither retention nor a merge needs the versions before {@code oldestVersion}. */
+        private boolean mayGo(List<DatedRun> records, long oldestVersion, TableState draft) {
+            Duration retention = draft.definition().retention();
+            return records.stream().allMatch(run -> run.hasExpired(retention, table.nowMillis()))
+                    && draft.merges().stream().noneMatch(merge -> merge.readVersion() < oldestVersion);
+        }
+
+        private boolean isInUse(TableState state) {
+            List<DatedRun> others = state.layout().removals().stream()
+                    .filter(run -> !consumed.contains(run.id()))
+                    .toList();
+            return !paths.liveRowsIn(state.files()).isEmpty() || paths.meets(DatedRun.refs(others));
+        }
     }
 }

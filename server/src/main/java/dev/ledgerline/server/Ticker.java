@@ -7,11 +7,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Small jobs that repeat. Each can have a thread to itself, so one that hangs delays no other. */
-final class Chores implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
+final class Ticker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
 
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(0, job -> {
-        Thread thread = new Thread(job, "chores");
+        Thread thread = new Thread(job, "ticker");
         thread.setDaemon(true);
         return thread;
     });
