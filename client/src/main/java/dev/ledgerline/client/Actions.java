@@ -70,6 +70,15 @@ public final class Actions {
         return new Actions(request -> request.body(JSON_LINES, lines));
     }
 
+    /** Streams JSON Lines in pieces, which may be cut anywhere. Each attempt iterates anew, and must get the same text. */
+    public static Actions jsonLines(Iterable<byte[]> pieces) {
+        return new Actions(request -> request.body(JSON_LINES, out -> {
+            for (byte[] piece : pieces) {
+                out.write(piece);
+            }
+        }));
+    }
+
     /** Streams a file of JSON Lines. */
     public static Actions jsonLines(Path file) {
         return jsonLines(file, bytes -> {});

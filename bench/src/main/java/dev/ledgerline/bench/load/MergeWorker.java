@@ -3,7 +3,6 @@ package dev.ledgerline.bench.load;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.bench.history.RequestClass;
 import dev.ledgerline.bench.model.ActionText;
-import dev.ledgerline.bench.model.FileEntry;
 import dev.ledgerline.bench.model.FileNames;
 import dev.ledgerline.bench.model.FileNumbers;
 import dev.ledgerline.bench.model.Fingerprint;
@@ -15,6 +14,7 @@ import dev.ledgerline.client.MergeClient;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.sort.Change;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -22,11 +22,15 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out merge tasks: each planned file is removed, and added again under a new path. Safe to share. */
 final class MergeWorker {
+    private static final int FILES_PER_PIECE = 32;
+
     private final Session session;
     private final FileNames names;
     private final @Nullable Runs runs;
@@ -49,53 +53,66 @@ final class MergeWorker {
         MergeClient client = session.table().merge(merge.id());
         session.record(RequestClass.MERGE_TASK, number, null, session.nowMicros(), merge.readVersion(), () -> {
             Fingerprint.Builder planned = new Fingerprint.Builder();
-            LongStream.Builder numbers = LongStream.builder();
             long version;
+            long[] files;
             try (Plan plan = client.task(task, false)) {
                 version = plan.version();
-                for (DataFile file : plan) {
-                    planned.add(file.path(), file.size());
-                    numbers.add(names.numberOf(file.path()));
-                }
+                files = onACore(() -> read(plan, planned));
             }
-            long[] files = numbers.build().toArray();
-            client.putResult(task, runs == null ? upload(files) : writeRuns(files, runs, merge.slot()));
+            client.putResult(task, runs == null ? upload(files) : onACore(() -> writeRuns(files, runs, merge.slot())));
             return Answer.now(version, planned.build());
         });
     }
 
-    private Actions writeRuns(long[] files, Runs target, long slot) {
-        cores.acquireUninterruptibly();
-        try {
-            Queue<RunGenerator> idle = idleGenerators.computeIfAbsent(slot, first -> new ConcurrentLinkedQueue<>());
-            RunGenerator generator = Objects.requireNonNullElseGet(
-                    idle.poll(), () -> new RunGenerator(session.model(), target, slot, rows -> {}));
-            long[] rewritten = Arrays.stream(files).map(FileNumbers::rewritten).toArray();
-            Change change = new Change(
-                    generator.adds(PathOrder.sorted(rewritten, names)),
-                    generator.removes(PathOrder.sorted(files, names)),
-                    true,
-                    Arrays.stream(files).map(names::sortKey).sum());
-            idle.add(generator);
-            return Actions.handle(change.toBytes());
-        } finally {
-            cores.release();
+    private long[] read(Plan plan, Fingerprint.Builder planned) {
+        LongStream.Builder numbers = LongStream.builder();
+        for (DataFile file : plan) {
+            planned.add(file.path(), file.size());
+            numbers.add(names.numberOf(file.path()));
         }
+        return numbers.build().toArray();
+    }
+
+    private Actions writeRuns(long[] files, Runs target, long slot) {
+        Queue<RunGenerator> idle = idleGenerators.computeIfAbsent(slot, first -> new ConcurrentLinkedQueue<>());
+        RunGenerator generator = Objects.requireNonNullElseGet(
+                idle.poll(), () -> new RunGenerator(session.model(), target, slot, rows -> {}));
+        long[] rewritten = Arrays.stream(files).map(FileNumbers::rewritten).toArray();
+        Change change = new Change(
+                generator.adds(PathOrder.sorted(rewritten, names)),
+                generator.removes(PathOrder.sorted(files, names)),
+                true,
+                Arrays.stream(files).map(names::sortKey).sum());
+        idle.add(generator);
+        return Actions.handle(change.toBytes());
     }
 
     private Actions upload(long[] files) {
-        return Actions.streamed(sink -> {
-            FileEntry entry = new FileEntry(session.model());
-            ActionText text = new ActionText(session.model());
-            for (long file : files) {
-                long rewritten = FileNumbers.rewritten(file);
-                entry.moveTo(rewritten);
-                sink.remove(names.path(file));
-                sink.add(DataFile.of(names.path(rewritten), entry.sizeBytes())
-                        .withModificationTime(entry.modificationMillis())
-                        .withPartitionValues(entry.partitionValues())
-                        .withStats(text.statistics(rewritten)));
-            }
+        return Actions.jsonLines(() -> {
+            ActionText actions = new ActionText(session.model());
+            StringBuilder text = new StringBuilder();
+            return IntStream.iterate(0, from -> from < files.length, from -> from + FILES_PER_PIECE)
+                    .mapToObj(from -> onACore(() -> spell(files, from, actions, text)))
+                    .iterator();
         });
+    }
+
+    private static byte[] spell(long[] files, int from, ActionText actions, StringBuilder text) {
+        text.setLength(0);
+        for (int at = from; at < Math.min(files.length, from + FILES_PER_PIECE); at++) {
+            actions.appendRemove(files[at], text);
+            actions.appendQuotedAdd(FileNumbers.rewritten(files[at]), text);
+        }
+        return text.toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Hundreds of busy threads would also starve this JVM's compiler, and stay in slow code. */
+    private <T> T onACore(Supplier<T> work) {
+        cores.acquireUninterruptibly();
+        try {
+            return work.get();
+        } finally {
+            cores.release();
+        }
     }
 }

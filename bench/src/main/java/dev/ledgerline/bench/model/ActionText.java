@@ -24,6 +24,16 @@ public final class ActionText {
     }
 
     public void appendAdd(long number, StringBuilder text) {
+        appendAddUpToStatistics(number, text).append(statistics(number)).append("}}\n");
+    }
+
+    /** With the statistics in a string, as Delta Lake and the Java client write them. It costs more to read. */
+    public void appendQuotedAdd(long number, StringBuilder text) {
+        appendAddUpToStatistics(number, text).append('"');
+        text.append(spellStatistics(number).escaped()).append("\"}}\n");
+    }
+
+    private StringBuilder appendAddUpToStatistics(long number, StringBuilder text) {
         entry.moveTo(number);
         text.append("{\"add\":{\"path\":\"").append(table.names().path(number));
         text.append("\",\"size\":").append(entry.sizeBytes());
@@ -32,8 +42,7 @@ public final class ActionText {
         for (Column column : table.partitionColumns()) {
             appendValue(column, key(column), entry.partitionValue(column), whole);
         }
-        text.append(",\"partitionValues\":{").append(whole);
-        text.append("},\"stats\":").append(statistics(number)).append("}}\n");
+        return text.append(",\"partitionValues\":{").append(whole).append("},\"stats\":");
     }
 
     public void appendRemove(long number, StringBuilder text) {
@@ -43,6 +52,10 @@ public final class ActionText {
     }
 
     public String statistics(long number) {
+        return spellStatistics(number).toString();
+    }
+
+    private Spelling spellStatistics(long number) {
         entry.moveTo(number);
         minimums.clear();
         maximums.clear();
@@ -60,11 +73,7 @@ public final class ActionText {
         }
         whole.clear().append(RECORDS).number(entry.records());
         whole.append(MINIMUMS).append(minimums).append(MAXIMUMS).append(maximums);
-        return whole.append(NULL_COUNTS)
-                .append(nullCounts)
-                .append('}')
-                .append('}')
-                .toString();
+        return whole.append(NULL_COUNTS).append(nullCounts).append('}').append('}');
     }
 
     private byte[] key(Column column) {
