@@ -9,16 +9,9 @@ import dev.ledgerline.bench.rig.Workspace;
 import dev.ledgerline.command.Launcher;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublisher;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,16 +19,37 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.impl.bootstrap.HttpRequester;
+import org.apache.hc.core5.http.impl.bootstrap.RequesterBootstrap;
+import org.apache.hc.core5.http.io.SocketConfig;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+import org.apache.hc.core5.http.io.entity.PathEntity;
+import org.apache.hc.core5.http.io.entity.StringEntity;
+import org.apache.hc.core5.http.io.support.ClassicRequestBuilder;
+import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.apache.hc.core5.util.Timeout;
 
 /** Times each step of {@code routes.txt} on an idle coordinator. It requires success, but checks no answers. */
 public final class Routes {
     private static final String AGAIN = "again ";
     private static final String COMMAND = "ledgerline ";
+    private static final Timeout PATIENCE = Timeout.ofHours(1);
+    private static final int BUFFER_BYTES = 256 << 10;
 
     private record Outcome(double millis, long bytes) {}
 
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    /** The JDK's client reads only 450 MB a second, which is less than a coordinator sends. */
+    private final HttpRequester http = RequesterBootstrap.bootstrap()
+            .setSocketConfig(SocketConfig.custom().setSoTimeout(PATIENCE).build())
+            .create();
+
     private final Cluster cluster;
     private final Workspace workspace;
     private final RouteSteps steps;
@@ -87,31 +101,47 @@ public final class Routes {
     private Outcome request(String step) throws IOException {
         String[] words = step.split(" ", 3);
         String path = steps.fill(words[1].replaceFirst("^T", "/v1/tables/{table}"));
-        HttpRequest request = HttpRequest.newBuilder(URI.create(cluster.urls().split(",", 2)[0] + path))
-                .method(words[0], body(words.length < 3 ? "" : words[2]))
-                .build();
+        URI uri = URI.create(cluster.urls().split(",", 2)[0] + path);
+        ClassicHttpRequest request =
+                ClassicRequestBuilder.create(words[0]).setUri(uri).build();
+        if (words.length > 2) {
+            request.setEntity(body(words[2]));
+        }
         long start = System.nanoTime();
-        HttpResponse<InputStream> reply =
-                http.sendAsync(request, BodyHandlers.ofInputStream()).join();
-        try (InputStream body = reply.body()) {
-            if (reply.statusCode() >= 300) {
-                throw new IllegalStateException(
-                        step + " failed: " + new String(body.readAllBytes(), StandardCharsets.UTF_8));
+        try (ClassicHttpResponse reply =
+                http.execute(HttpHost.create(uri), request, PATIENCE, HttpCoreContext.create())) {
+            if (reply.getCode() >= HttpStatus.SC_REDIRECTION) {
+                throw new IllegalStateException(step + " failed: " + EntityUtils.toString(reply.getEntity()));
             }
-            boolean isJson =
-                    reply.headers().firstValue("Content-Type").orElse("").startsWith("application/json");
-            byte[] json = isJson ? body.readAllBytes() : new byte[0];
-            long bytes = json.length + body.transferTo(OutputStream.nullOutputStream());
-            Outcome outcome = new Outcome((System.nanoTime() - start) / 1e6, bytes);
-            steps.note(json);
-            return outcome;
+            long bytes = reply.getEntity() == null ? 0 : read(reply.getEntity());
+            return new Outcome((System.nanoTime() - start) / 1e6, bytes);
+        } catch (HttpException e) {
+            throw new IOException(e);
         }
     }
 
-    private BodyPublisher body(String text) throws IOException {
+    private HttpEntity body(String text) throws IOException {
         return RouteSteps.namesActions(text)
-                ? BodyPublishers.ofFile(steps.writeActions(text))
-                : BodyPublishers.ofString(steps.fill(text));
+                ? new PathEntity(steps.writeActions(text), ContentType.APPLICATION_NDJSON)
+                : new StringEntity(steps.fill(text), ContentType.APPLICATION_JSON);
+    }
+
+    private long read(HttpEntity reply) throws IOException {
+        if (!String.valueOf(reply.getContentType()).startsWith("application/json")) {
+            return drain(reply.getContent());
+        }
+        byte[] json = EntityUtils.toByteArray(reply);
+        steps.note(json);
+        return json.length;
+    }
+
+    private static long drain(InputStream in) throws IOException {
+        byte[] buffer = new byte[BUFFER_BYTES];
+        long bytes = 0;
+        for (int count = 0; count >= 0; count = in.read(buffer)) {
+            bytes += count;
+        }
+        return bytes;
     }
 
     private Outcome run(String step) throws IOException {
@@ -126,7 +156,7 @@ public final class Routes {
         command.environment().put("LEDGERLINE_STORE", workspace.store());
         long start = System.nanoTime();
         Process process = workspace.start(command);
-        long bytes = process.getInputStream().transferTo(OutputStream.nullOutputStream());
+        long bytes = drain(process.getInputStream());
         if (process.onExit().join().exitValue() != 0) {
             throw new IllegalStateException(step + " failed: " + Files.readString(errors));
         }

@@ -17,6 +17,9 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
     /** Output, read and codec buffers, for blocks of full size. */
     private static final int WORKER_BUFFER_BYTES = 1 << 20;
 
+    private static final int SPARSE_ONE_IN = 16;
+    private static final int SPARSE_PARTS_PER_WORKER = 4;
+    private static final int FEWEST_SPARSE_PART_ROWS = 64;
     private static final int INLINE_INPUT_BYTES = 1 << 10;
     private static final int ROOMY_INPUT_BYTES = 256 << 10;
 
@@ -30,13 +33,21 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
         long workBytes = allowance(shareBytes) - inputBytes;
         long affordableBlocks = Math.max(1, (workBytes - WORKER_BUFFER_BYTES) / rowBytes / Layout.BLOCK_ROWS);
         long rows = Math.max(1, inputs.stream().mapToLong(MaskedRun::liveRows).sum());
-        int partRows = (int) Math.min(Math.min(rows, Layout.PART_ROWS), affordableBlocks * Layout.BLOCK_ROWS);
+        long wantedRows = hasStatistics ? wantedPartRows(inputs, rows, mostWorkers) : rows;
+        int partRows = (int) Math.min(Math.min(wantedRows, Layout.PART_ROWS), affordableBlocks * Layout.BLOCK_ROWS);
         long parts = (rows + partRows - 1) / partRows;
         long workers =
                 Math.max(1, Math.min(Math.min(usefulWorkers, parts), workBytes / workerBytes(partRows, rowBytes)));
         // Only a share of under 3 MiB, which no coordinator has, cannot pay for one worker.
         long totalBytes = Math.min(inputBytes + workers * workerBytes(partRows, rowBytes), allowance(shareBytes));
         return new MergeSizing(totalBytes, inputBytes, (int) workers, partRows);
+    }
+
+    /** A few rows of large runs, as a restore takes, cost a block each. Smaller parts let all workers share that. */
+    private static long wantedPartRows(List<MaskedRun> inputs, long liveRows, int workers) {
+        long storedRows = inputs.stream().mapToLong(input -> input.run().rows()).sum();
+        boolean isSparse = workers > 1 && storedRows > Math.max(Layout.PART_ROWS, SPARSE_ONE_IN * liveRows);
+        return isSparse ? Math.max(FEWEST_SPARSE_PART_ROWS, liveRows / (SPARSE_PARTS_PER_WORKER * workers)) : liveRows;
     }
 
     private static long allowance(long shareBytes) {

@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 public final class Vacuum {
     private static final long RECORDS_PER_ROUND = 1 << 24;
     private static final int DELETES_AT_ONCE = 1000;
+    private static final int BATCHES_AT_ONCE = 8;
     private static final int MAX_CONFLICTS = 8;
 
     private final TableLog table;
@@ -148,7 +149,7 @@ public final class Vacuum {
             List<String> batch = new ArrayList<>();
             for (KeyMerge entries = new KeyMerge(List.of(paths), 1 << 16); entries.advance(); ) {
                 batch.add(entries.cursor().path());
-                if (batch.size() == DELETES_AT_ONCE) {
+                if (batch.size() == DELETES_AT_ONCE * BATCHES_AT_ONCE) {
                     flush(batch);
                     batch.clear();
                 }
@@ -159,10 +160,20 @@ public final class Vacuum {
         private void flush(List<String> paths) {
             if (!dryRun) {
                 // A commit may name a file that no store can hold, which must not stop every later vacuum.
-                dataFiles.delete(paths.stream().filter(Names::isValid).toList());
+                deleteSideBySide(paths.stream().filter(Names::isValid).toList());
             }
             paths.forEach(deleted);
             files += paths.size();
+        }
+
+        private void deleteSideBySide(List<String> names) {
+            int batches = (names.size() + DELETES_AT_ONCE - 1) / DELETES_AT_ONCE;
+            storage.resources()
+                    .cores()
+                    .forEachBlocking(
+                            batches,
+                            batch -> dataFiles.delete(names.subList(
+                                    batch * DELETES_AT_ONCE, Math.min(names.size(), (batch + 1) * DELETES_AT_ONCE))));
         }
     }
 }
