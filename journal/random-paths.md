@@ -44,11 +44,30 @@ which a coordinator cannot afford to do. It must exist before the first commit, 
 empty disk would wait for every path in the table, and on S3 download them first. And each compaction changes where its
 entries point. Filters are written with their run and are ready the moment it is.
 
-At the user's 50 commits a second the filters cost 8% of a core. They do set a ceiling: on a 60M-file table with random
-names and some 60 runs, four cores cannot do much over 1,200 commits a second, by this arithmetic. If that ever matters,
-the hash file is the way on, built in the background over the large runs only.
+At the user's 50 commits a second the filters cost 8% of a core, but they set the ceiling. If the next section's gain is
+ever not enough, the hash file is the way on, built in the background over the large runs only.
 
-## A wrong guess
+## Raising the ceiling
 
-A filter probe was expected to cost one cache miss, about 0.1 µs. It costs 1.5 µs, because finding the filter takes a
-search of the manifest, a cache look-up for the part's footer, a search of that, and another look-up.
+A filter probe was expected to cost one cache miss, about 0.1 µs. It cost 1.5 µs, because finding the filter took a
+search of the manifest, a cache look-up for the part's footer, a search of that, and another look-up. At 60M hashed files
+the cache took 19% of the processor time, and the collector another 9% to follow the links that each hit rewrote.
+
+`bench commits` on that table, with the store in memory, on a busy machine. Each figure is one run.
+
+| change | warm-up | commits a second |
+| --- | --- | --- |
+| none | 15 s | 1,237; 1,173 under a profiler |
+| a part's sixteen filters are one entry of the cache, with eight bytes of each key range (`c9a8327`) | 15 s | 1,143 under a profiler, with builds on the same cores |
+| and transparent huge pages | 15 s | 1,454 |
+| the same | 60 s | 1,892 under a profiler |
+| and only one probe in eight counts as a use | 30 s | 1,803 and 1,871 |
+| and only one commit a core may look up at once (`f317b91`, taken back) | 30 s | 1,565 and 1,677 |
+
+The first change halved the cache's share and removed the collector's, yet the noise hid it. Two things that had not been
+suspected mattered as much. A probe misses the address translation cache as well as the data cache, which is dear in a
+virtual machine. And the optimising compiler still took an eighth of the cores 35 s after the start, so a short warm-up
+mostly measures that.
+
+At full speed, checkpoints lag by some 450 commits, each of which is a run to ask. The guess was that a hundred runnable
+commits starve the checkpoint's one thread. Making them take turns left the lag as it was, and cost a tenth.
