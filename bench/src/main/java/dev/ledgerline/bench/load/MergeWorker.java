@@ -14,7 +14,6 @@ import dev.ledgerline.client.MergeClient;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.sort.Change;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -90,20 +89,11 @@ final class MergeWorker {
     private Actions upload(long[] files) {
         return Actions.jsonLines(() -> {
             ActionText actions = new ActionText(session.model());
-            StringBuilder text = new StringBuilder();
             return IntStream.iterate(0, from -> from < files.length, from -> from + FILES_PER_PIECE)
-                    .mapToObj(from -> onACore(() -> spell(files, from, actions, text)))
+                    .mapToObj(from -> onACore(
+                            () -> actions.rewrites(files, from, Math.min(files.length, from + FILES_PER_PIECE))))
                     .iterator();
         });
-    }
-
-    private static byte[] spell(long[] files, int from, ActionText actions, StringBuilder text) {
-        text.setLength(0);
-        for (int at = from; at < Math.min(files.length, from + FILES_PER_PIECE); at++) {
-            actions.appendRemove(files[at], text);
-            actions.appendQuotedAdd(FileNumbers.rewritten(files[at]), text);
-        }
-        return text.toString().getBytes(StandardCharsets.UTF_8);
     }
 
     /** Hundreds of busy threads would also starve this JVM's compiler, and stay in slow code. */

@@ -1,95 +1,79 @@
 package dev.ledgerline.bench.model;
 
-import java.util.IdentityHashMap;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Writes synthetic files as a client would: JSON Lines in Delta Lake's shape. Each thread needs its own. */
 public final class ActionText {
-    private static final byte[] RECORDS = Spelling.ascii("{\"numRecords\":");
-    private static final byte[] MINIMUMS = Spelling.ascii(",\"minValues\":{");
-    private static final byte[] MAXIMUMS = Spelling.ascii("},\"maxValues\":{");
-    private static final byte[] NULL_COUNTS = Spelling.ascii("},\"nullCount\":{");
+    private static final byte[] ADD = Spelling.ascii("{\"add\":{\"path\":\"");
+    private static final byte[] SIZE = Spelling.ascii("\",\"size\":");
+    private static final byte[] MODIFICATION_TIME = Spelling.ascii(",\"modificationTime\":");
+    private static final byte[] PARTITION_VALUES = Spelling.ascii(",\"partitionValues\":{");
+    private static final byte[] STATS = Spelling.ascii("},\"stats\":");
+    private static final byte[] REMOVE = Spelling.ascii("{\"remove\":{\"path\":\"");
+    private static final byte[] END = Spelling.ascii("}}\n");
 
     private final Shipments table;
     private final FileEntry entry;
-    private final Map<Column, byte[]> keys = new IdentityHashMap<>();
-    private final Spelling whole = new Spelling();
-    private final Spelling minimums = new Spelling();
-    private final Spelling maximums = new Spelling();
-    private final Spelling nullCounts = new Spelling();
+    private final Spelling lines = new Spelling();
+    private final Spelling partitionValues = new Spelling();
+    private final StatisticsText plain;
+    private @Nullable StatisticsText escaped;
 
     public ActionText(Shipments table) {
         this.table = table;
         this.entry = new FileEntry(table);
+        this.plain = new StatisticsText(table.columns(), "\"");
     }
 
     public void appendAdd(long number, StringBuilder text) {
-        appendAddUpToStatistics(number, text).append(statistics(number)).append("}}\n");
-    }
-
-    /** With the statistics in a string, as Delta Lake and the Java client write them. It costs more to read. */
-    public void appendQuotedAdd(long number, StringBuilder text) {
-        appendAddUpToStatistics(number, text).append('"');
-        text.append(spellStatistics(number).escaped()).append("\"}}\n");
-    }
-
-    private StringBuilder appendAddUpToStatistics(long number, StringBuilder text) {
-        entry.moveTo(number);
-        text.append("{\"add\":{\"path\":\"").append(table.names().path(number));
-        text.append("\",\"size\":").append(entry.sizeBytes());
-        text.append(",\"modificationTime\":").append(entry.modificationMillis());
-        whole.clear();
-        for (Column column : table.partitionColumns()) {
-            appendValue(column, key(column), entry.partitionValue(column), whole);
-        }
-        return text.append(",\"partitionValues\":{").append(whole).append("},\"stats\":");
+        lines.clear();
+        beginAdd(number);
+        text.append(plain.append(entry, lines).append(END));
     }
 
     public void appendRemove(long number, StringBuilder text) {
-        text.append("{\"remove\":{\"path\":\"")
-                .append(table.names().path(number))
-                .append("\"}}\n");
+        lines.clear();
+        remove(number);
+        text.append(lines);
+    }
+
+    /**
+     * Removes each of {@code numbers[from, to)} and adds its rewritten file. The statistics are in strings, as Delta Lake
+     * and the Java client write them, which costs more to read.
+     */
+    public byte[] rewrites(long[] numbers, int from, int to) {
+        if (escaped == null) {
+            escaped = new StatisticsText(table.columns(), "\\\"");
+        }
+        lines.clear();
+        for (int at = from; at < to; at++) {
+            remove(numbers[at]);
+            beginAdd(FileNumbers.rewritten(numbers[at]));
+            escaped.append(entry, lines.append('"')).append('"').append(END);
+        }
+        return lines.toBytes();
     }
 
     public String statistics(long number) {
-        return spellStatistics(number).toString();
+        return plain.append(entry.moveTo(number), lines.clear()).toString();
     }
 
-    private Spelling spellStatistics(long number) {
+    private void remove(long number) {
+        lines.append(REMOVE).append(path(number)).append('"').append(END);
+    }
+
+    private void beginAdd(long number) {
         entry.moveTo(number);
-        minimums.clear();
-        maximums.clear();
-        nullCounts.clear();
-        for (Column column : table.columns()) {
-            byte[] key = key(column);
-            entry.select(column);
-            if (entry.hasBounds()) {
-                appendValue(column, key, entry.minimum(), minimums);
-                appendValue(column, key, entry.maximum(), maximums);
-            }
-            if (entry.hasNullCount()) {
-                appendKey(key, nullCounts).number(entry.nullCount());
-            }
+        lines.append(ADD).append(path(number)).append(SIZE).number(entry.sizeBytes());
+        lines.append(MODIFICATION_TIME).number(entry.modificationMillis());
+        partitionValues.clear();
+        for (Column column : table.partitionColumns()) {
+            plain.appendMember(column, entry.partitionValue(column), partitionValues);
         }
-        whole.clear().append(RECORDS).number(entry.records());
-        whole.append(MINIMUMS).append(minimums).append(MAXIMUMS).append(maximums);
-        return whole.append(NULL_COUNTS).append(nullCounts).append('}').append('}');
+        lines.append(PARTITION_VALUES).append(partitionValues).append(STATS);
     }
 
-    private byte[] key(Column column) {
-        return keys.computeIfAbsent(column, unknown -> Spelling.ascii("\"" + unknown.name() + "\":"));
-    }
-
-    private static void appendValue(Column column, byte[] key, long value, Spelling members) {
-        appendKey(key, members);
-        if (column.shape().isQuoted()) {
-            members.append('"').value(column.shape(), value).append('"');
-        } else {
-            members.value(column.shape(), value);
-        }
-    }
-
-    private static Spelling appendKey(byte[] key, Spelling members) {
-        return (members.isEmpty() ? members : members.append(',')).append(key);
+    private byte[] path(long number) {
+        return Spelling.ascii(table.names().path(number));
     }
 }

@@ -67,16 +67,8 @@ final class Spelling {
         return decimal(value, 0);
     }
 
-    /** As it stands inside a JSON string. Of what needs escaping, the model spells only quotes. */
-    String escaped() {
-        byte[] escaped = new byte[2 * size];
-        int length = 0;
-        for (int at = 0; at < size; at++) {
-            escaped[length] = '\\';
-            length += bytes[at] == '"' ? 1 : 0;
-            escaped[length++] = bytes[at];
-        }
-        return new String(escaped, 0, length, StandardCharsets.ISO_8859_1);
+    byte[] toBytes() {
+        return Arrays.copyOf(bytes, size);
     }
 
     @Override

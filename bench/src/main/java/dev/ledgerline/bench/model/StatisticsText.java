@@ -1,0 +1,72 @@
+package dev.ledgerline.bench.model;
+
+import java.util.List;
+
+/** Spells files' {@code stats} objects. Each thread needs its own. */
+final class StatisticsText {
+    private final List<Column> columns;
+    private final byte[] quote;
+    private final byte[] recordsKey;
+    private final byte[] minimumsKey;
+    private final byte[] maximumsKey;
+    private final byte[] nullCountsKey;
+    private final byte[][] columnKeys;
+
+    private final Spelling minimums = new Spelling();
+    private final Spelling maximums = new Spelling();
+    private final Spelling nullCounts = new Spelling();
+
+    /** @param quote a quotation mark, with a backslash if the text is to stand inside a string */
+    StatisticsText(List<Column> columns, String quote) {
+        this.columns = columns;
+        this.quote = Spelling.ascii(quote);
+        this.recordsKey = key("numRecords", quote);
+        this.minimumsKey = key("minValues", quote);
+        this.maximumsKey = key("maxValues", quote);
+        this.nullCountsKey = key("nullCount", quote);
+        this.columnKeys =
+                columns.stream().map(column -> key(column.name(), quote)).toArray(byte[][]::new);
+    }
+
+    Spelling append(FileEntry entry, Spelling text) {
+        minimums.clear();
+        maximums.clear();
+        nullCounts.clear();
+        for (Column column : columns) {
+            entry.select(column);
+            if (entry.hasBounds()) {
+                appendMember(column, entry.minimum(), minimums);
+                appendMember(column, entry.maximum(), maximums);
+            }
+            if (entry.hasNullCount()) {
+                appendKey(column, nullCounts).number(entry.nullCount());
+            }
+        }
+        text.append('{').append(recordsKey).number(entry.records());
+        appendObject(minimumsKey, minimums, text);
+        appendObject(maximumsKey, maximums, text);
+        appendObject(nullCountsKey, nullCounts, text);
+        return text.append('}');
+    }
+
+    void appendMember(Column column, long value, Spelling members) {
+        appendKey(column, members);
+        if (column.shape().isQuoted()) {
+            members.append(quote).value(column.shape(), value).append(quote);
+        } else {
+            members.value(column.shape(), value);
+        }
+    }
+
+    private static void appendObject(byte[] key, Spelling members, Spelling text) {
+        text.append(',').append(key).append('{').append(members).append('}');
+    }
+
+    private Spelling appendKey(Column column, Spelling members) {
+        return (members.isEmpty() ? members : members.append(',')).append(columnKeys[column.index()]);
+    }
+
+    private static byte[] key(String name, String quote) {
+        return Spelling.ascii(quote + name + quote + ":");
+    }
+}
