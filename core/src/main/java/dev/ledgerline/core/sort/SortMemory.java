@@ -40,16 +40,11 @@ final class SortMemory implements AutoCloseable {
     }
 
     long workingSetBytes() {
-        return baseBytes + Math.min(shareBytes, LARGEST_BYTES) / 5;
+        return baseBytes + Math.min(shareBytes, LARGEST_BYTES) / 4;
     }
 
     boolean hasWorkingSet() {
         return heldBytes >= workingSetBytes();
-    }
-
-    /** About how many large sorts there are, this one included, going by the memory that commits hold. */
-    long sortsAtWork() {
-        return 1 + (budget.usedBytes(Use.COMMIT) - heldBytes) / workingSetBytes();
     }
 
     /** Holds at least this much, after waiting if need be. */
@@ -65,7 +60,7 @@ final class SortMemory implements AutoCloseable {
                     + " of memory, but a commit can have " + Sizes.describe(limit)
                     + ". Nothing was written. Shorten the lines or raise --memory.");
         }
-        long spareBytes = small ? 0 : Math.min(hasWorkingSet() ? shareBytes / 3 : shareBytes / 2, limit - wanted);
+        long spareBytes = small ? 0 : Math.min(hasWorkingSet() ? shareBytes / 3 : shareBytes * 2 / 3, limit - wanted);
         long deadline = platform.nanoTime() + LONGEST_WAIT.toNanos();
         while (!tryResize(wanted, spareBytes)) {
             if (platform.nanoTime() - deadline >= 0) {
@@ -85,7 +80,7 @@ final class SortMemory implements AutoCloseable {
         if (!hasWorkingSet()) {
             hold(workingSetBytes());
         }
-        boolean maySaveSpilling = !spilled && bytes <= workingSetBytes() * 5 / 2;
+        boolean maySaveSpilling = !spilled && bytes <= 2 * workingSetBytes();
         return bytes <= LARGEST_BYTES && tryResize(bytes, maySaveSpilling ? shareBytes / 3 : shareBytes);
     }
 

@@ -125,13 +125,10 @@ final class Sorter implements AutoCloseable {
         laneBytes = 0;
         lanes.forEach(lane -> laneBytes += lane.bytes());
         makeRoom();
-        if (busy.size() > 1) {
-            cores.yieldToUrgent();
-        }
-        // Where sorts can each have a core, handing slices to other threads only adds waits for the slowest.
-        if (busy.size() == 1 || memory.sortsAtWork() >= Math.max(2, cores.count() - 1)) {
-            busy.forEach(lane -> lane.parse(text));
+        if (busy.size() == 1) {
+            busy.get(0).parse(text);
         } else {
+            cores.yieldToUrgent();
             cores.forEach(
                     Cores.Priority.BULK, busy.size(), lane -> busy.get(lane).parse(text));
         }
