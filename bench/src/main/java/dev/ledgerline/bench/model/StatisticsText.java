@@ -1,6 +1,8 @@
 package dev.ledgerline.bench.model;
 
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Spells files' {@code stats} objects. Each thread needs its own. */
 final class StatisticsText {
@@ -10,7 +12,7 @@ final class StatisticsText {
     private final byte[] minimumsKey;
     private final byte[] maximumsKey;
     private final byte[] nullCountsKey;
-    private final byte[][] columnKeys;
+    private final Map<Column, byte[]> columnKeys = new IdentityHashMap<>();
 
     private final Spelling minimums = new Spelling();
     private final Spelling maximums = new Spelling();
@@ -20,12 +22,10 @@ final class StatisticsText {
     StatisticsText(List<Column> columns, String quote) {
         this.columns = columns;
         this.quote = Spelling.ascii(quote);
-        this.recordsKey = key("numRecords", quote);
-        this.minimumsKey = key("minValues", quote);
-        this.maximumsKey = key("maxValues", quote);
-        this.nullCountsKey = key("nullCount", quote);
-        this.columnKeys =
-                columns.stream().map(column -> key(column.name(), quote)).toArray(byte[][]::new);
+        this.recordsKey = key("numRecords");
+        this.minimumsKey = key("minValues");
+        this.maximumsKey = key("maxValues");
+        this.nullCountsKey = key("nullCount");
     }
 
     Spelling append(FileEntry entry, Spelling text) {
@@ -63,10 +63,16 @@ final class StatisticsText {
     }
 
     private Spelling appendKey(Column column, Spelling members) {
-        return (members.isEmpty() ? members : members.append(',')).append(columnKeys[column.index()]);
+        byte[] key = columnKeys.computeIfAbsent(column, unknown -> key(unknown.name()));
+        return (members.isEmpty() ? members : members.append(',')).append(key);
     }
 
-    private static byte[] key(String name, String quote) {
-        return Spelling.ascii(quote + name + quote + ":");
+    private byte[] key(String name) {
+        return new Spelling()
+                .append(quote)
+                .append(Spelling.ascii(name))
+                .append(quote)
+                .append(':')
+                .toBytes();
     }
 }
