@@ -1,6 +1,7 @@
 package dev.ledgerline.bench.parts;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.bench.load.Session;
 import dev.ledgerline.bench.model.ActionText;
@@ -13,8 +14,6 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -92,10 +91,12 @@ final class RouteSteps {
         SplittableRandom random = new SplittableRandom(1);
         return switch (word) {
             case "table" -> workspace.table();
+            case "day-ago" -> Long.toString(firstVersion * 19 / 20);
             case "first" -> Long.toString(firstVersion);
             case "newest" -> Long.toString(session.table().describe().version());
             case "previous" -> Long.toString(session.table().describe().version() - 1);
-            case "yesterday" -> Instant.now().minus(Duration.ofDays(1)).toString();
+            case "midway" ->
+                session.table().describe(At.version(firstVersion / 2)).time().toString();
             case "needle" -> queries.needle(random).sql();
             case "hour" -> queries.pastHour().sql();
             case "day" -> queries.merge(3, model.spec().files() / 20).sql();
