@@ -31,7 +31,10 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Checks a table's stored objects, and its checkpoints against its log. */
 final class Verifier {
-    private static final int ROWS_AT_ONCE = 256;
+    /** Each step decodes whole blocks, so steps are as long as a few MiB allow. */
+    private static final int VALUES_AT_ONCE = 1 << 17;
+
+    private static final int FEWEST_VALUES_PER_ROW = 32;
     private static final int MAX_PROBLEMS = 100;
     private static final int ATTEMPTS = 6;
 
@@ -145,21 +148,32 @@ final class Verifier {
                 files.runs().stream().filter(run -> !isIn(other, run)).toList();
         LongAdder count = new LongAdder();
         LongAdder sum = new LongAdder();
-        storage.resources().cores().forEach(Cores.Priority.BULK, runs.size(), i -> {
+        Cores cores = storage.resources().cores();
+        cores.forEach(Cores.Priority.BULK, runs.size(), i -> {
             MaskedRun run = storage.open(runs.get(i));
-            BlockReader reader = new BlockReader();
-            RowBatch batch = new RowBatch();
-            for (int from = 0; from < run.run().rows(); from += ROWS_AT_ONCE) {
-                RoaringBitmap live = RoaringBitmap.bitmapOfRange(
-                        from, Math.min((long) from + ROWS_AT_ONCE, run.run().rows()));
-                run.dead().removeFrom(live);
-                batch.clear();
-                reader.readRows(run.run(), live.toArray(), 0, live.getCardinality(), batch);
-                count.add(batch.rows());
-                sum.add(ActionDigest.ofAdds(batch));
-            }
+            count.add(run.liveRows());
+            cores.forEach(Cores.Priority.BULK, run.run().partCount(), part -> sum.add(digest(run, part)));
         });
         return new ActionsDigest(count.sum(), sum.sum());
+    }
+
+    private static long digest(MaskedRun masked, int part) {
+        Run run = masked.run();
+        long step = Math.max(
+                1,
+                VALUES_AT_ONCE / Math.max(FEWEST_VALUES_PER_ROW, run.streams().size()));
+        long end = (long) run.partFirstRow(part) + run.partRows(part);
+        BlockReader reader = new BlockReader();
+        RowBatch batch = new RowBatch();
+        long sum = 0;
+        for (long from = run.partFirstRow(part); from < end; from += step) {
+            RoaringBitmap live = RoaringBitmap.bitmapOfRange(from, Math.min(from + step, end));
+            masked.dead().removeFrom(live);
+            batch.clear();
+            reader.readRows(run, live.toArray(), 0, live.getCardinality(), batch);
+            sum += ActionDigest.ofAdds(batch);
+        }
+        return sum;
     }
 
     private boolean isIn(Snapshot other, LiveRun run) {
