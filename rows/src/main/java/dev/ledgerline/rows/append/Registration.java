@@ -18,7 +18,6 @@ import dev.ledgerline.rows.source.ParquetSchemas;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +36,8 @@ final class Registration {
     private final TableDefinition table;
     private final TableFolder folder;
 
+    private record Read(LocalFile file, Footer footer) {}
+
     Registration(Engine engine, TableInfo info) {
         this.engine = engine;
         location = info.location();
@@ -52,13 +53,14 @@ final class Registration {
         for (int from = 0; from < files.size(); from += BATCH_FILES) {
             List<LocalFile> batch =
                     folder.fetch(files.subList(from, Math.min(files.size(), from + BATCH_FILES)), engine.scratch());
-            Map<Path, DataFile> byPath = new HashMap<>();
-            batch.forEach(file -> byPath.put(file.path(), file.entry()));
-            for (ParquetSchemas.Schema schema : ParquetSchemas.of(
-                    engine, batch.stream().map(LocalFile::path).toList())) {
-                entries.addAll(describe(
-                        schema, schema.files().stream().map(byPath::get).toList()));
+            List<Footer> footers =
+                    Footer.read(table, batch.stream().map(LocalFile::path).toList());
+            Map<Object, List<Read>> bySchema = new LinkedHashMap<>();
+            for (int i = 0; i < batch.size(); i++) {
+                bySchema.computeIfAbsent(footers.get(i).schema(), unseen -> new ArrayList<>())
+                        .add(new Read(batch.get(i), footers.get(i)));
             }
+            bySchema.values().forEach(alike -> entries.addAll(describe(alike)));
             folder.release(batch);
         }
         return entries;
@@ -88,16 +90,18 @@ final class Registration {
         }
     }
 
-    private List<DataFile> describe(ParquetSchemas.Schema schema, List<DataFile> files) {
-        List<Field> present = columnsOf(schema, files.get(0).path());
+    private List<DataFile> describe(List<Read> alike) {
+        List<Path> paths = alike.stream().map(read -> read.file.path()).toList();
+        ParquetSchemas.Schema schema =
+                ParquetSchemas.of(engine, paths.subList(0, 1)).get(0);
+        List<Field> present = columnsOf(schema, alike.get(0).file.entry().path());
         List<Field> storedPartitions =
                 table.partitionColumns().stream().filter(present::contains).toList();
-        List<Footer> footers = Footer.read(engine, table, schema.files());
-        List<Map<String, @Nullable String>> stored = StoredPartitions.read(engine, storedPartitions, schema.files());
-        return IntStream.range(0, files.size())
+        List<Map<String, @Nullable String>> stored = StoredPartitions.read(engine, storedPartitions, paths);
+        return IntStream.range(0, alike.size())
                 .parallel()
-                .filter(i -> footers.get(i).rows() > 0)
-                .mapToObj(i -> describe(files.get(i), footers.get(i), stored.get(i)))
+                .filter(i -> alike.get(i).footer.rows() > 0)
+                .mapToObj(i -> describe(alike.get(i).file.entry(), alike.get(i).footer, stored.get(i)))
                 .toList();
     }
 

@@ -44,7 +44,7 @@ public final class FileWriter {
         if (paths.isEmpty()) {
             return List.of();
         }
-        List<Footer> footers = Footer.read(engine, table, paths);
+        List<Footer> footers = Footer.read(table, paths);
         List<Map<String, @Nullable String>> partitions = StoredPartitions.read(engine, table.partitionColumns(), paths);
         long now = System.currentTimeMillis();
         List<LocalFile> files = new ArrayList<>();

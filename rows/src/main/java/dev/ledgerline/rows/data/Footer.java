@@ -1,70 +1,76 @@
 package dev.ledgerline.rows.data;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.rows.duck.Engine;
-import dev.ledgerline.rows.duck.Types;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
+import shaded.parquet.org.apache.thrift.TException;
 
 /** What a Parquet file's footer says about its rows, as Delta Lake's statistics. */
 public final class Footer {
     private static final Pattern ROWS = Pattern.compile("\\{\"numRecords\":(\\d+)");
 
     private final Map<Leaf, ColumnBounds> columns = new TreeMap<>(Comparator.comparingInt(Leaf::ordinal));
+    private final List<SchemaElement> schema;
     private long rows;
 
-    /** One column of one row group. */
-    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    @JsonPropertyOrder({"column", "rows", "path", "nulls", "nans", "minimum", "maximum"})
-    private record Chunk(
-            int column,
-            long rows,
-            String path,
-            @Nullable Long nulls,
-            @Nullable Long nans,
-            @Nullable String minimum,
-            @Nullable String maximum) {}
-
-    private Footer(String chunks, Map<String, Optional<Leaf>> leaves) {
-        for (Chunk chunk : Engine.json(chunks, Chunk[].class)) {
-            add(chunk, leaves);
+    private Footer(RawFooter stored, Map<List<String>, Leaf> leaves) {
+        schema = stored.schema;
+        List<@Nullable ColumnBounds> byChunk = new ArrayList<>();
+        Iterator<SchemaElement> elements = schema.iterator();
+        findColumns(elements, elements.next(), new ArrayList<>(), leaves, byChunk);
+        for (RawFooter.RowGroup group : stored.rowGroups) {
+            rows += group.rows;
+            for (int i = 0; i < byChunk.size(); i++) {
+                ColumnBounds bounds = byChunk.get(i);
+                if (bounds != null) {
+                    bounds.add(group.rows, group.chunks.get(i));
+                }
+            }
         }
     }
 
-    /** The footers of distinct files, in their order. INT96 bounds are left out, since writers order them in any way. */
-    public static List<Footer> read(Engine engine, TableDefinition table, List<Path> paths) {
-        Map<String, Optional<Leaf>> leaves = leavesByStoredPath(table);
-        Map<String, String> chunks = new HashMap<>();
-        engine.forEachRow("""
-                SELECT file_name, to_json(list([column_id::VARCHAR, row_group_num_rows::VARCHAR, path_in_schema,
-                    stats_null_count::VARCHAR, stats_nan_count::VARCHAR,
-                    if(type = 'INT96', NULL, stats_min_value), if(type = 'INT96', NULL, stats_max_value)]))
-                FROM parquet_metadata(%s) GROUP BY file_name""".formatted(engine.fileList(paths)), row -> chunks.put(row.getString(1), row.getString(2)));
-        return paths.parallelStream()
-                .map(path ->
-                        new Footer(chunks.getOrDefault(path.toAbsolutePath().toString(), "[]"), leaves))
-                .toList();
+    /** The footers of the files, in their order. Their bounds are right if they store the table's types. */
+    public static List<Footer> read(TableDefinition table, List<Path> files) {
+        Map<List<String>, Leaf> leaves = leavesByStoredPath(table);
+        return files.parallelStream().map(file -> read(file, leaves)).toList();
+    }
+
+    private static Footer read(Path file, Map<List<String>, Leaf> leaves) {
+        try {
+            return new Footer(RawFooter.of(file), leaves);
+        } catch (IOException | TException | RuntimeException e) {
+            // Thrift does not check every length that it reads, nor is a damaged schema always a tree.
+            throw new LedgerlineException(
+                    ErrorCode.BAD_REQUEST, file + " cannot be read as Parquet (" + e + "). Is it cut short?", e);
+        }
+    }
+
+    /** Equal for files that store the same columns in the same way. */
+    public Object schema() {
+        return schema;
     }
 
     /** The rows in files whose statistics came from {@link #statistics}. */
@@ -98,16 +104,26 @@ public final class Footer {
         return statistics.toString();
     }
 
-    private void add(Chunk chunk, Map<String, Optional<Leaf>> leaves) {
-        if (chunk.column() == 0) {
-            rows += chunk.rows();
+    private void findColumns(
+            Iterator<SchemaElement> elements,
+            SchemaElement parent,
+            List<String> path,
+            Map<List<String>, Leaf> leaves,
+            List<@Nullable ColumnBounds> byChunk) {
+        for (int left = parent.getNum_children(); left > 0; left--) {
+            SchemaElement element = elements.next();
+            path.add(element.getName().toLowerCase(Locale.ROOT));
+            if (element.isSetType()) {
+                Leaf leaf = leaves.get(path);
+                byChunk.add(
+                        leaf == null
+                                ? null
+                                : columns.computeIfAbsent(leaf, unseen -> new ColumnBounds(leaf.type(), element)));
+            } else {
+                findColumns(elements, element, path, leaves, byChunk);
+            }
+            path.remove(path.size() - 1);
         }
-        leaves.getOrDefault(chunk.path().toLowerCase(Locale.ROOT), Optional.empty())
-                .ifPresent(leaf -> {
-                    boolean mayHoldNaN = Types.isFloating(leaf.type()) && !Objects.equals(chunk.nans(), 0L);
-                    columns.computeIfAbsent(leaf, unseen -> new ColumnBounds(leaf.type()))
-                            .add(chunk.rows(), chunk.nulls(), chunk.minimum(), mayHoldNaN ? null : chunk.maximum());
-                });
     }
 
     private static void put(ObjectNode statistics, String kind, Leaf leaf, @Nullable JsonNode value) {
@@ -122,27 +138,26 @@ public final class Footer {
         parent.set(path.get(path.size() - 1), value);
     }
 
-    /** DuckDB joins a path's steps with commas. Names can hold commas too; a path with two meanings has no leaf. */
-    private static Map<String, Optional<Leaf>> leavesByStoredPath(TableDefinition table) {
-        List<String> stored = new ArrayList<>();
-        collectPaths(table.schema(), "", stored);
-        Map<String, Optional<Leaf>> leaves = new HashMap<>();
+    /** The leaves that have bounds, by their physical names in lower case. */
+    private static Map<List<String>, Leaf> leavesByStoredPath(TableDefinition table) {
+        List<List<String>> stored = new ArrayList<>();
+        collectPaths(table.schema(), List.of(), stored);
+        Map<List<String>, Leaf> leaves = new HashMap<>();
         for (Leaf leaf : table.leaves()) {
-            boolean hasBounds = leaf.type().isScalar()
-                    && !table.partitionBy().contains(leaf.path().get(0));
-            leaves.merge(
-                    stored.get(leaf.ordinal()),
-                    hasBounds ? Optional.of(leaf) : Optional.empty(),
-                    (one, other) -> Optional.empty());
+            if (leaf.type().isScalar()
+                    && !table.partitionBy().contains(leaf.path().get(0))) {
+                leaves.put(stored.get(leaf.ordinal()), leaf);
+            }
         }
         return leaves;
     }
 
-    private static void collectPaths(List<Field> fields, String prefix, List<String> paths) {
+    private static void collectPaths(List<Field> fields, List<String> parent, List<List<String>> paths) {
         for (Field field : fields) {
-            String path = prefix + field.physicalName().toLowerCase(Locale.ROOT);
+            List<String> path = new ArrayList<>(parent);
+            path.add(field.physicalName().toLowerCase(Locale.ROOT));
             if (field.type() instanceof DataType.Struct struct) {
-                collectPaths(struct.fields(), path + ", ", paths);
+                collectPaths(struct.fields(), path, paths);
             } else {
                 paths.add(path);
             }

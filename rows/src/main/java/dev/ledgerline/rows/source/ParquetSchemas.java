@@ -60,6 +60,7 @@ public final class ParquetSchemas {
             int children,
             boolean repeated,
             String annotation,
+            boolean legacy,
             String physicalType,
             String duckType) {}
 
@@ -81,7 +82,7 @@ public final class ParquetSchemas {
                 SELECT to_json(tree), to_json(list(file_name)) FROM (
                     SELECT file_name, list({
                         name: name, id: coalesce(field_id, -1), children: coalesce(num_children, 0), repeated: coalesce(repetition_type = 'REPEATED', false),
-                        annotation: coalesce(converted_type, ''), physicalType: coalesce(type, ''), duckType: coalesce(duckdb_type, '')
+                        annotation: coalesce(converted_type, ''), legacy: logical_type IS NULL, physicalType: coalesce(type, ''), duckType: coalesce(duckdb_type, '')
                     } ORDER BY column_id) AS tree
                     FROM parquet_schema(%s) GROUP BY file_name)
                 GROUP BY tree""".formatted(engine.fileList(files.stream().distinct().toList()));
@@ -153,7 +154,9 @@ public final class ParquetSchemas {
 
     private DataType scalar(Element element) {
         String name = element.duckType();
-        if (element.physicalType().equals("INT96")) {
+        // Parquet defines its older kinds of timestamp as UTC, where DuckDB takes them for local times.
+        if (element.physicalType().equals("INT96")
+                || (element.legacy() && element.annotation().startsWith("TIMESTAMP_"))) {
             return Primitive.TIMESTAMP;
         }
         if (name.startsWith("DECIMAL")) {

@@ -10,6 +10,7 @@ import dev.ledgerline.rows.Schemas;
 import dev.ledgerline.rows.TestCluster;
 import dev.ledgerline.rows.append.AppendOptions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -110,6 +111,33 @@ class ForeignStatisticsTest {
 
         assertThatThrownBy(() -> register("float", half, bounds(one, one), one))
                 .hasMessageContaining("does not store the column 'v' as a float");
+    }
+
+    @Test
+    void millisecondsAreNotTakenForMicroseconds() throws IOException {
+        byte[] second = littleEndian(8).putLong(-1_000).array();
+
+        register(
+                "timestamp",
+                column(Type.INT64).setConverted_type(ConvertedType.TIMESTAMP_MILLIS),
+                bounds(second, second),
+                second);
+
+        assertFindsOne("v = TIMESTAMP '1969-12-31 23:59:59'");
+        assertThat(plannedFiles("v > TIMESTAMP '1969-12-31 23:59:59.5'")).isZero();
+    }
+
+    @Test
+    void aFileThatIsCutShortIsRefusedByName() throws IOException {
+        ByteBuffer whole = OneColumnFile.of(strings(), bounds(text("a"), text("a")), text("a"));
+        cluster.client.create("t", Schemas.table("v string"));
+        for (int length : new int[] {0, 5, whole.limit() - 1}) {
+            cluster.store("t").create("cut-" + length, whole.slice(0, length));
+            String file = cluster.store("t").location() + "/cut-" + length;
+
+            assertThatThrownBy(() -> cluster.rows.register("t", List.of(file), AppendOptions.DEFAULTS))
+                    .hasMessageStartingWith(file + " cannot be read as Parquet");
+        }
     }
 
     private void assertFindsOne(String... conditions) {
