@@ -42,9 +42,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is overloaded or its store is failing. Its log says which."
 
+      # At eight intervals, commits wait for checkpoints.
       - alert: LedgerlineCheckpointsBehind
         expr: >
-          (ledgerline_checkpoint_lag_versions > 20 * ledgerline_checkpoint_interval_versions)
+          (ledgerline_checkpoint_lag_versions > 4 * ledgerline_checkpoint_interval_versions)
           and ledgerline_table_sequenced_here == 1
         for: 10m
         labels: { severity: warning }

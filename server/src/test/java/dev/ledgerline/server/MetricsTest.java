@@ -70,4 +70,11 @@ class MetricsTest {
         assertThat(Programs.run(new ProcessBuilder(promtool, "check", "rules", ALERTS.toString())))
                 .contains("SUCCESS");
     }
+
+    @Test
+    void everyAlertFiresOnItsTroubleAndNoneOnAHealthyCoordinator() throws Exception {
+        String promtool = Programs.find("promtool").toString();
+        assertThat(Programs.run(new ProcessBuilder(promtool, "test", "rules", "src/test/resources/alerts-test.yml")))
+                .contains("SUCCESS");
+    }
 }
