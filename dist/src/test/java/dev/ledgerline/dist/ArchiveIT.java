@@ -2,6 +2,7 @@ package dev.ledgerline.dist;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ledgerline.command.Product;
 import dev.ledgerline.command.Product.Service;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The archive, unpacked far from the checkout and reached through a link, as an operator would install it. */
 @Timeout(600)
@@ -52,6 +56,17 @@ class ArchiveIT {
         return output;
     }
 
+    private static void assumeInstalled(String... programs) throws Exception {
+        for (String program : programs) {
+            assumeTrue(
+                    new ProcessBuilder("bash", "-c", "command -v " + program)
+                                    .start()
+                                    .waitFor()
+                            == 0,
+                    program + " is not on the PATH");
+        }
+    }
+
     @Test
     void everyCommandLoadsAndCompletes() throws Exception {
         Path script = Files.writeString(folder.resolve("completion.bash"), product.output("completion"));
@@ -63,6 +78,61 @@ class ArchiveIT {
         for (String command : List.of("import", "bench", "synth", "worker")) {
             assertThat(product.output(command, "--help")).startsWith("Usage: ledgerline " + command);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            bash --norc | ledgerline vac                    | vacuum
+            bash --norc | ledgerline files t --format ar    | arrow
+            bash --norc | ledgerline append t complete-m    | complete-me.csv
+            bash --norc | ledgerline verify --store complet | complete-me.csv
+            zsh -f      | ledgerline query --coo            | --coordinator
+            zsh -f      | ledgerline append t complete-m    | complete-me.csv
+            """)
+    void theTabKeyCompletesInARealShell(String shell, String typed, String completed) throws Exception {
+        assumeInstalled("script", shell.split(" ", -1)[0]);
+        Path keyboard = Files.createTempDirectory(folder, "shell");
+        Files.createFile(keyboard.resolve("complete-me.csv"));
+        Files.writeString(keyboard.resolve("loaded"), product.output("completion"));
+        // The function stands in for the command, and shows the line as the shell has completed it.
+        Path keys = Files.writeString(
+                keyboard.resolve("keys"),
+                "source ./loaded; ledgerline() { echo \"ran: $*\"; }\n" + typed + "\t\nexit\n");
+        ProcessBuilder terminal = new ProcessBuilder("script", "-qc", shell, "/dev/null");
+        terminal.environment().putAll(Map.of("HOME", keyboard.toString(), "TERM", "xterm"));
+
+        assertThat(outputOf(terminal.directory(keyboard.toFile()).redirectInput(keys.toFile())))
+                .containsPattern("ran: .*" + completed);
+    }
+
+    @Test
+    void systemdAcceptsTheUnits() throws Exception {
+        assumeInstalled("systemd-analyze");
+        for (String name : List.of("ledgerline-coordinator.service", "ledgerline-worker.service")) {
+            String unit = Files.readString(home.resolve("ops").resolve(name));
+            Path installed =
+                    Files.writeString(folder.resolve(name), unit.replace("/opt/ledgerline/bin", folder.toString()));
+
+            assertThat(outputOf(new ProcessBuilder("systemd-analyze", "verify", installed.toString())))
+                    .doesNotContain(name);
+        }
+    }
+
+    @Test
+    void aCoordinatorTakesTheUnitsVariablesAndEndsWithTheStatusesThatTheUnitNames() throws Exception {
+        ProcessBuilder command = product.command("coordinator");
+        command.environment()
+                .put("LEDGERLINE_LOCAL_DIR", folder.resolve("unit-local").toString());
+        command.environment().put("LEDGERLINE_LISTEN", "127.0.0.1:0");
+        int withoutAStore = product.start(command).waitFor();
+        command.environment()
+                .put("LEDGERLINE_STORE", folder.resolve("unit-store").toString());
+        Process serving = product.start(command.redirectOutput(ProcessBuilder.Redirect.PIPE));
+        assertThat(serving.inputReader().readLine()).startsWith("Serving at");
+        serving.destroy();
+
+        assertThat(Files.readAllLines(home.resolve("ops/ledgerline-coordinator.service")))
+                .contains("RestartPreventExitStatus=" + withoutAStore, "SuccessExitStatus=" + serving.waitFor());
     }
 
     @Test
