@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -22,12 +23,16 @@ public final class Log {
     private static final String FLOORS = "floor/";
     private static final int SLOTS_PER_FOLDER = 4096;
     private static final int MAX_READ_AHEAD = 16;
+    private static final int SPARE_SLOTS = 3;
 
     private final Store store;
     private final Resources resources;
 
     /** When the oldest read began that no answer from the store has followed. */
     private final AtomicReference<@Nullable Long> unansweredSinceNanos = new AtomicReference<>();
+
+    /** How many slots the last reader of the end found. Only a guess rests on it. */
+    private volatile long lastGrowth;
 
     private record CacheKey(Log log, long slot) {}
 
@@ -90,9 +95,32 @@ public final class Log {
      * is absent. The longer it goes on, the further it reads ahead.
      */
     public void readFrom(long first, long last, Predicate<Slot> reader) {
-        for (long next = first; next <= last; ) {
+        readInRounds(first, last, MAX_READ_AHEAD, reader);
+    }
+
+    /**
+     * Hands {@code reader} the slots from {@code first} up to one that is absent, and returns how many there were.
+     *
+     * <p>A remote store takes as long to read a slot as to write one, so a reader that asked for them in turn would
+     * chase a busy log without reaching its end. The first round therefore asks for more than the last call found.
+     */
+    public long readToEnd(long first, Consumer<Slot> reader) {
+        long end = readInRounds(first, Long.MAX_VALUE - 1, lastGrowth == 0 ? 1 : lastGrowth + SPARE_SLOTS, slot -> {
+            reader.accept(slot);
+            return true;
+        });
+        lastGrowth = end - first;
+        return end - first;
+    }
+
+    /** Returns the number of the slot at which it stopped. */
+    private long readInRounds(long first, long last, long expected, Predicate<Slot> reader) {
+        long next = first;
+        while (next <= last) {
             long from = next;
-            int count = (int) Math.min(last - from + 1, Math.max(1, Math.min((from - first) / 2, MAX_READ_AHEAD)));
+            // A round costs a remote store's latency whatever its width, and a local one the threads that it wakes.
+            long width = store.isRemote() ? expected + SPARE_SLOTS * (from - first) : (from - first) / 2;
+            int count = (int) Math.min(last - from + 1, Math.max(1, Math.min(width, MAX_READ_AHEAD)));
             @Nullable Slot[] slots = new Slot[count];
             if (count == 1) {
                 slots[0] = read(from);
@@ -101,11 +129,12 @@ public final class Log {
             }
             for (Slot slot : slots) {
                 if (slot == null || !reader.test(slot)) {
-                    return;
+                    return next;
                 }
+                next++;
             }
-            next += count;
         }
+        return next;
     }
 
     /**

@@ -39,12 +39,7 @@ public final class Replay {
 
     /** Applies every slot there is, and makes sure that no power cut can take the last one back. */
     public TableState toEnd() {
-        long start = state.slot();
-        log.readFrom(start + 1, Long.MAX_VALUE - 1, slot -> {
-            apply(slot, Long.MAX_VALUE);
-            return true;
-        });
-        if (state.slot() > start) {
+        if (log.readToEnd(state.slot() + 1, slot -> apply(slot, Long.MAX_VALUE)) > 0) {
             log.makeDurable(state.slot());
         }
         return state;

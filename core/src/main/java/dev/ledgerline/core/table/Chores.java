@@ -24,7 +24,6 @@ final class Chores {
     private final Router router;
     private final Recovery recovery;
     private final Warmer warmer;
-    private final Tailer tailer;
     private final boolean hasPeers;
     private final SequencerWatch watch;
     private final Map<String, Long> notBeforeNanos = new ConcurrentHashMap<>();
@@ -36,7 +35,6 @@ final class Chores {
         this.router = router;
         this.recovery = recovery;
         this.warmer = warmer;
-        this.tailer = new Tailer(table);
         this.hasPeers = !peers.self().isEmpty();
         this.watch = new SequencerWatch(table, router, peers);
     }
@@ -54,13 +52,6 @@ final class Chores {
     /** Returns whether there was work. */
     boolean warm() {
         return round("warming", warmer::runDue);
-    }
-
-    void tail() {
-        round("tailing", () -> {
-            tailer.readAhead();
-            return true;
-        });
     }
 
     /** Keeps up with the log, so that the next request finds little to catch up on. */

@@ -181,10 +181,6 @@ public final class Ledger implements AutoCloseable {
         return root.isRemote();
     }
 
-    void tail() {
-        tables.values().forEach(table -> table.chores().tail());
-    }
-
     void follow() {
         tables.values().forEach(table -> table.chores().follow());
     }

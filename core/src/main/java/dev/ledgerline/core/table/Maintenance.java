@@ -32,7 +32,6 @@ public final class Maintenance implements AutoCloseable {
         maintenance.loop("compact-large", Duration.ofMillis(500), () -> ledger.compactDue(Compactor.Lane.LARGE));
         if (ledger.isRemote()) {
             maintenance.loop("warm", Duration.ofMillis(50), ledger::warm);
-            maintenance.every("tail", Duration.ofMillis(4), ledger::tail);
         }
         maintenance.every("follow", Duration.ofMillis(250), ledger::follow);
         maintenance.every("watch", Duration.ofMillis(250), ledger::watch);

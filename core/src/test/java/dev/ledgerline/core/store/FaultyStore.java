@@ -49,6 +49,7 @@ public final class FaultyStore implements Store {
     private final int powerCutsAtStart;
     private final List<Consumer<StoreStep>> hooks = new CopyOnWriteArrayList<>();
     private volatile boolean crashed;
+    private volatile boolean remote;
 
     public FaultyStore() {
         this(new MemoryStore());
@@ -253,6 +254,16 @@ public final class FaultyStore implements Store {
                 return disk.unsynced.remove(name);
             });
         }
+    }
+
+    /** From now on it says that it is remote, so that readers ask for more at once. */
+    public void moveFarAway() {
+        remote = true;
+    }
+
+    @Override
+    public boolean isRemote() {
+        return remote;
     }
 
     @Override
