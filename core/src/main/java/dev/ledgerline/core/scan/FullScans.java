@@ -1,10 +1,10 @@
 package dev.ledgerline.core.scan;
 
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.scan.index.Indexer;
 import dev.ledgerline.core.scan.interval.FacetStreams;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 
@@ -18,16 +18,12 @@ final class FullScans {
     /** A small coordinator admits too few plans to show a pile-up, but then the turn is never free. */
     private static final Duration LONGEST_STREAK = Duration.ofSeconds(2);
 
-    // A waiting plan holds its caller's thread. Past this many, with seconds of building to go, plans are refused.
-    private static final int MOST_WAITING = 10;
-    private static final long LONG_BACKLOG_ROWS = 1 << 25;
     private static final Duration POLL = Duration.ofMillis(5);
 
     private final Platform platform;
     private final Indexer indexer;
     private final Lock turn;
     private final AtomicInteger scanning = new AtomicInteger();
-    private final AtomicInteger waiting = new AtomicInteger();
     private volatile long busySinceNanos;
 
     FullScans(Platform platform, Indexer indexer) {
@@ -38,7 +34,7 @@ final class FullScans {
 
     boolean isCrowded() {
         int others = scanning.get();
-        return waiting.get() > 0
+        return indexer.isAwaited()
                 || others >= MOST_TAKING_TURNS
                 || (others > 0 && platform.nanoTime() - busySinceNanos > LONGEST_STREAK.toNanos());
     }
@@ -56,23 +52,18 @@ final class FullScans {
         }
     }
 
-    /** Returns when the indexer has built, or given up on, all that it was asked for this facet. */
-    void awaitIndex(FacetStreams streams, boolean mayRefuse) {
-        try {
-            if (waiting.incrementAndGet() > MOST_WAITING
-                    && mayRefuse
-                    && indexer.isPending(streams)
-                    && indexer.pendingRows() > LONG_BACKLOG_ROWS) {
-                throw LedgerlineException.busy(
-                        "Many plans are waiting for the first index of a column in this condition."
-                                + " It takes seconds to build, once. Try again shortly.");
-            }
-            while (indexer.isPending(streams)) {
-                indexer.hurry();
-                platform.sleep(POLL);
-            }
-        } finally {
-            waiting.decrementAndGet();
+    /**
+     * Returns when the indexer has built, or given up on, all that it was asked for this facet.
+     *
+     * @throws IndexPending instead of waiting, if {@code mayPostpone}
+     */
+    void awaitIndex(FacetStreams streams, boolean mayPostpone) {
+        CompletableFuture<Void> built = indexer.hurry(streams);
+        if (mayPostpone && !built.isDone()) {
+            throw new IndexPending(built);
+        }
+        while (!built.isDone()) {
+            platform.sleep(POLL);
         }
     }
 }

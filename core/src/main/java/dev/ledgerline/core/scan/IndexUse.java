@@ -27,6 +27,7 @@ final class IndexUse {
     private final Set<FacetStreams> requested = ConcurrentHashMap.newKeySet();
     private final AtomicLong allowedRows = new AtomicLong();
     private volatile boolean mayOverdraw;
+    private volatile boolean joinsWaiters;
 
     IndexUse(Indexes indexes, Indexer indexer) {
         this.indexes = indexes;
@@ -44,8 +45,18 @@ final class IndexUse {
         mayOverdraw = overdraw;
     }
 
+    /** Lets the plan stop reading as soon as others wait for the index that it lacks. */
+    void joinWaiters() {
+        joinsWaiters = true;
+    }
+
     boolean tryCharge(FacetStreams streams, int rows) {
         chargedRows.merge(streams, (long) rows, Long::sum);
+        if (joinsWaiters && !requested.contains(streams) && indexer.isAwaited(streams)) {
+            // Whatever it read now would only hold up the builders.
+            allowedRows.set(-1);
+            return false;
+        }
         return allowedRows.addAndGet(-rows) >= 0 || mayOverdraw;
     }
 
@@ -72,11 +83,12 @@ final class IndexUse {
     /**
      * Asks for the whole table's index of the facet that has been read most since the last call.
      *
-     * @return that facet, or null if it has been asked for before
+     * @return that facet, or null if all that it read have been asked for before
      */
     @Nullable
     FacetStreams requestMostMissed(List<Section> table) {
         FacetStreams streams = chargedRows.entrySet().stream()
+                .filter(charged -> !requested.contains(charged.getKey()))
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
                 .filter(requested::add)

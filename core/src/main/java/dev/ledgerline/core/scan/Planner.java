@@ -21,7 +21,7 @@ public final class Planner implements AutoCloseable {
 
     private static final int FILES_PER_VISIT = 8192;
 
-    private final Workshop workshop;
+    final Workshop workshop;
     private final MemoryBudget budget;
 
     public Planner(Resources resources) {

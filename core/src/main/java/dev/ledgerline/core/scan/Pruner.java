@@ -46,6 +46,7 @@ final class Pruner implements AutoCloseable {
     private List<Task> remaining = new ArrayList<>();
     private boolean scansInFull;
     private boolean patient;
+    private boolean mayPostpone;
     private long filesFound;
 
     Pruner(Workshop workshop, List<MaskedRun> files, Condition condition, KeyRange range) {
@@ -104,9 +105,15 @@ final class Pruner implements AutoCloseable {
         }
     }
 
-    /** Lets the plan queue for the cores, and wait for an index or be refused. No commit may be waiting on it. */
+    /** Lets the plan queue for the cores, and wait for an index. No commit may be waiting on it. */
     void bePatient() {
         patient = true;
+        indexUse.joinWaiters();
+    }
+
+    /** Whether a patient plan throws {@link IndexPending} instead of waiting. */
+    void setMayPostpone(boolean may) {
+        mayPostpone = may;
     }
 
     /** The next wave's finds, which may be none. */
@@ -129,7 +136,7 @@ final class Pruner implements AutoCloseable {
     private boolean awaitIndex() {
         FacetStreams wanted = indexUse.requestMostMissed(sections);
         if (wanted != null) {
-            workshop.fullScans.awaitIndex(wanted, filesFound == 0);
+            workshop.fullScans.awaitIndex(wanted, mayPostpone);
         }
         return wanted != null;
     }

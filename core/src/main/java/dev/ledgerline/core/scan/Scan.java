@@ -55,6 +55,11 @@ public final class Scan implements AutoCloseable {
         return ready.poll();
     }
 
+    /** Before the first pull: lets that pull throw {@link IndexPending}, where it would hold its thread and wait. */
+    public void allowPostponing() {
+        pruner.setMayPostpone(true);
+    }
+
     /** How many files the plan holds, once {@link #next} has returned null. */
     public long files() {
         return pruner.filesFound();
@@ -66,9 +71,10 @@ public final class Scan implements AutoCloseable {
         if (pruner.filesFound() == 0) {
             offer(format.header());
         }
-        while (isDrained() && !pruner.isDone()) {
+        while ((isDrained() || pruner.isSmall()) && !pruner.isDone()) {
             pruner.nextWave().forEach(found -> backlog.add(found.selection()));
         }
+        pruner.setMayPostpone(false);
         if (!isDrained()) {
             if (pruner.filesFound() > Pruner.SMALL_PLAN_FILES) {
                 encodeAhead();

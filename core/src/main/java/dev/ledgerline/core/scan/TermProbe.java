@@ -8,12 +8,16 @@ import dev.ledgerline.core.scan.index.Leaves;
 import dev.ledgerline.core.scan.interval.FacetReader;
 import dev.ledgerline.core.scan.interval.Verdict;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** One term on one section: answered by the parts' bounds if they decide, else by the index or the blocks, whichever is cheaper. */
 final class TermProbe implements Probe {
     /** Reading and testing a block takes about as long as this many leaves of an index. */
     private static final int LEAVES_PER_BLOCK = 16;
+
+    /** The same for a block of numbers of which only a few rows are tested. */
+    private static final int LEAVES_PER_SPARSE_BLOCK = 3;
 
     /** A condition may have thousands of terms, so a longer list is found again when it is needed. */
     private static final int MOST_HELD_LEAVES = 32;
@@ -78,7 +82,8 @@ final class TermProbe implements Probe {
 
     @Override
     public RoaringBitmap keep(RoaringBitmap candidates) {
-        boolean search = leafCount() != NO_INDEX && leafCount <= leavesPerBlock() * mostBlocksToRead(candidates);
+        boolean search =
+                leafCount() != NO_INDEX && leafCount <= leavesPerBlock(candidates) * mostBlocksToRead(candidates);
         RoaringBitmap passed = search ? searchIndex() : null;
         if (passed == null) {
             passed = readParts(candidates);
@@ -102,7 +107,12 @@ final class TermProbe implements Probe {
     }
 
     /** A block's rows each search the whole of a long list, where a leaf's meet one or two of its values. */
-    private int leavesPerBlock() {
+    private int leavesPerBlock(RoaringBitmap candidates) {
+        boolean few = candidates.getLongCardinality() * FacetReader.MOST_BLOCK_ROWS
+                <= undecidedRows * FacetReader.FEW_ROWS / 2;
+        if (few && !term.filter.streams().hasByteKeys()) {
+            return LEAVES_PER_SPARSE_BLOCK;
+        }
         int searchSteps =
                 Integer.SIZE - Integer.numberOfLeadingZeros(term.filter.sieve().steps());
         return LEAVES_PER_BLOCK * (1 + searchSteps / 2);
@@ -168,7 +178,7 @@ final class TermProbe implements Probe {
             } else if (blocks[block] == Verdict.SOME
                     && candidates.intersects(first, first + rows)
                     && (leafCount != NO_INDEX || section.mayReadWithoutIndex(term.filter.streams(), rows))) {
-                readRows(part, block, passed);
+                readRows(part, block, candidates, passed);
                 read++;
             }
         }
@@ -176,14 +186,35 @@ final class TermProbe implements Probe {
         term.blocksSkipped.addAndGet(blocks.length - read);
     }
 
-    private void readRows(Part part, int block, RoaringBitmap passed) {
+    private void readRows(Part part, int block, RoaringBitmap candidates, RoaringBitmap passed) {
         int[] rows = section.tools().rows;
-        int count = section.tools().blocks.select(term.filter, part, block, rows);
+        FacetReader reader = section.tools().blocks;
         int first = part.blockFirstRow(block);
+        int few = fewCandidates(candidates, first, first + part.blockRows(block), rows);
+        int count = few > 0
+                ? reader.selectAmong(term.filter, part, block, rows, few)
+                : reader.select(term.filter, part, block, rows);
         for (int i = 0; i < count; i++) {
             rows[i] += first;
         }
         passed.addN(rows, 0, count);
         rowsRead += part.blockRows(block);
+    }
+
+    /** Lists the candidates in {@code [first, end)}, counted from {@code first}. Returns 0 if they are not few. */
+    private static int fewCandidates(RoaringBitmap candidates, int first, int end, int[] rows) {
+        if (candidates.contains((long) first, end)) {
+            return 0;
+        }
+        PeekableIntIterator each = candidates.getIntIterator();
+        each.advanceIfNeeded(first);
+        int count = 0;
+        while (each.hasNext() && each.peekNext() < end) {
+            if (count == FacetReader.FEW_ROWS) {
+                return 0;
+            }
+            rows[count++] = each.next() - first;
+        }
+        return count;
     }
 }

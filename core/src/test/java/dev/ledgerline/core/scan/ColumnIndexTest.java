@@ -2,6 +2,7 @@ package dev.ledgerline.core.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.memory.MemoryBudget;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -110,6 +112,51 @@ class ColumnIndexTest {
                         .asString(UTF_8)
                         .endsWith(":" + run.rowsOverlapping(id, id).getCardinality() + "}}\n");
             });
+        }
+    }
+
+    @Test
+    void aPostponedPlanIsToldWhenItsIndexIsThereAndThenReadsNoBlocks() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
+            ScatteredRun run = add(fixture, 400_000);
+            PlanFormat format = PlanFormat.jsonLines(fixture.table, 1, false);
+            String sql = "id = " + NEEDLE;
+            CountDownLatch release = fixture.occupyCores();
+            fixture.crowdInOn(sql);
+
+            IndexPending pending;
+            try (Scan scan = fixture.planner.scan(fixture.files, fixture.where(sql), KeyRange.ALL, format)) {
+                scan.allowPostponing();
+                pending = catchThrowableOfType(IndexPending.class, scan::next);
+            }
+            assertThat(pending.built()).isNotDone();
+            release.countDown();
+            pending.built().join();
+
+            assertThat(fixture.explain(sql).terms().get(0).blocksRead()).isZero();
+            assertThat(select(fixture, sql)).isEqualTo(run.rowsOverlapping(NEEDLE, NEEDLE));
+            assertThat(fixture.resources.memory().usedBytes(Use.PLAN)).isZero();
+        }
+    }
+
+    @Test
+    void aTermIsTestedOnTheFewRowsThatAnotherLeft() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
+            ScatteredRun run = add(fixture, 100_000);
+            Random random = new Random(3);
+            for (int i = 0; i < 60; i++) {
+                long from = random.nextLong(ScatteredRun.IDS / 2);
+                long to = from + random.nextLong((ScatteredRun.IDS / 10) >> random.nextInt(12));
+                long cut = random.nextLong(from, to + 1);
+                RoaringBitmap expected = RoaringBitmap.and(
+                        run.rowsOverlapping(from, to), run.rowsOverlapping(cut, ScatteredRun.IDS - 1));
+                String sql = i % 2 == 0
+                        ? "id BETWEEN %d AND %d AND url >= '%s'".formatted(from, to, ScatteredRun.url(cut))
+                        : "url BETWEEN '%s' AND '%s' AND id >= %d"
+                                .formatted(ScatteredRun.url(from), ScatteredRun.url(to), cut);
+
+                assertThat(select(fixture, sql)).as(sql).isEqualTo(expected);
+            }
         }
     }
 

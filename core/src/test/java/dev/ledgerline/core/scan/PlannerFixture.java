@@ -6,10 +6,16 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.condition.Rule;
+import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.scan.index.Indexer;
+import dev.ledgerline.core.scan.index.Section;
+import dev.ledgerline.core.scan.interval.FacetStreams;
+import dev.ledgerline.core.scan.interval.Filter;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Resources;
@@ -20,6 +26,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A planner over runs in memory. Closing it fails the test on leaked memory. */
@@ -106,6 +114,23 @@ final class PlannerFixture implements AutoCloseable {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         chunks.forEach(bytes::writeBytes);
         return bytes.toByteArray();
+    }
+
+    /** Keeps the pool, and so the index builders, from working until the latch is counted down. */
+    CountDownLatch occupyCores() {
+        CountDownLatch release = new CountDownLatch(1);
+        for (int i = 0; i < resources.cores().count(); i++) {
+            var unused = resources.cores().submit(Cores.Priority.URGENT, () -> release.await(1, TimeUnit.MINUTES));
+        }
+        return release;
+    }
+
+    /** Leaves things as a pile-up of plans with this condition of one term would. */
+    void crowdInOn(String sql) {
+        FacetStreams streams = Filter.of((Rule.Term) where(sql).rule()).streams();
+        Indexer indexer = planner.workshop.indexer;
+        files.forEach(run -> indexer.requestAll(streams, Section.of(run.run())));
+        var unused = indexer.hurry(streams);
     }
 
     void awaitIndexes() {

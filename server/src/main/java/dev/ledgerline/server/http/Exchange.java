@@ -3,17 +3,20 @@ package dev.ledgerline.server.http;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.scan.IndexPending;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.BufferBudget;
 import dev.ledgerline.server.admission.Caller;
 import dev.ledgerline.server.admission.Lane;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,6 +40,9 @@ public final class Exchange implements Caller {
 
     /** A reply this small goes into the socket's buffer at once. */
     private static final int UNCHARGED_REPLY_BYTES = 16 << 10;
+
+    /** Less than clients wait for a reply. */
+    private static final Duration LONGEST_POSTPONEMENT = Duration.ofSeconds(20);
 
     private final Traffic traffic;
     private final Request request;
@@ -124,15 +130,28 @@ public final class Exchange implements Caller {
         return resource;
     }
 
-    /** Runs a step that may block, once it has a place in {@code lane}. The place is given back when it returns. */
+    /**
+     * Runs a step that may block, once it has a place in {@code lane}. The place is given back when it returns. A step
+     * that throws {@link IndexPending} is run again later.
+     */
     public void runIn(Lane lane, Runnable step) {
         lane.enter(
                 this,
                 place -> resume(() -> {
                     try (place) {
                         step.run();
+                    } catch (IndexPending pending) {
+                        postpone(pending, () -> runIn(lane, step));
                     }
                 }));
+    }
+
+    /** Waits with no place and no thread, so that plans on other columns go on, and the cores build the index. */
+    private void postpone(IndexPending pending, Runnable again) {
+        long leftNanos = LONGEST_POSTPONEMENT.toNanos() - (System.nanoTime() - startNanos);
+        var unused = pending.built()
+                .orTimeout(leftNanos, TimeUnit.NANOSECONDS)
+                .whenComplete((built, late) -> attempt(late == null ? again : () -> refuse(pending)));
     }
 
     /** Reads the body as JSON, whatever its Content-Type, and runs a step with it. No body counts as {@code {}}. */

@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A scan of a table as the source of a reply. */
 public record ScanSource(Table table, Scan scan) implements Listing.Source {
+    public ScanSource {
+        scan.allowPostponing();
+    }
+
     @Override
     public @Nullable ByteBuffer next() {
         return scan.next();

@@ -8,9 +8,11 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The indexes that are wanted, first come first served, and the builders that work through them. Thread-safe. */
+/** The indexes that are wanted, first come first served unless plans wait for them, and the builders that work through them. Thread-safe. */
 final class BuildQueue {
     private static final int MOST_JOBS = 16_384;
     /** When the disk cannot hold every index that is asked for, this keeps the builders from chasing their tails. */
@@ -25,6 +27,7 @@ final class BuildQueue {
     /** Of the jobs that are queued or running. */
     private final Map<FacetStreams, Long> pendingRows = new HashMap<>();
 
+    private final Map<FacetStreams, CompletableFuture<Void>> awaited = new ConcurrentHashMap<>();
     private int builders;
     private boolean closed;
 
@@ -61,14 +64,25 @@ final class BuildQueue {
             builders--;
             return null;
         }
-        IndexKey key = queued.keySet().iterator().next();
+        IndexKey key = queued.keySet().stream()
+                .filter(each -> awaited.isEmpty() || awaited.containsKey(each.streams()))
+                .findFirst()
+                .orElse(queued.keySet().iterator().next());
         begunNanos.put(key, platform.nanoTime());
         return queued.remove(key);
     }
 
-    synchronized void finished(Job job) {
-        long done = job.section().rows();
-        pendingRows.computeIfPresent(job.streams(), (streams, rows) -> rows == done ? null : rows - done);
+    void finished(Job job) {
+        CompletableFuture<Void> waiters;
+        synchronized (this) {
+            long done = job.section().rows();
+            Long left =
+                    pendingRows.computeIfPresent(job.streams(), (streams, rows) -> rows == done ? null : rows - done);
+            waiters = left == null ? awaited.remove(job.streams()) : null;
+        }
+        if (waiters != null) {
+            waiters.complete(null);
+        }
     }
 
     /** Lets the next request queue this job again, without the pause. */
@@ -76,17 +90,32 @@ final class BuildQueue {
         begunNanos.remove(IndexKey.of(job.section(), job.streams()));
     }
 
-    synchronized boolean isPending(FacetStreams streams) {
-        return pendingRows.containsKey(streams);
+    /** Completes when no job of this facet is queued or running. */
+    synchronized CompletableFuture<Void> await(FacetStreams streams) {
+        return pendingRows.containsKey(streams)
+                ? awaited.computeIfAbsent(streams, unused -> new CompletableFuture<>())
+                : CompletableFuture.completedFuture(null);
+    }
+
+    boolean isAwaited(FacetStreams streams) {
+        return awaited.containsKey(streams);
+    }
+
+    boolean isAwaited() {
+        return !awaited.isEmpty();
     }
 
     synchronized long pendingRows() {
         return pendingRows.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    synchronized void close() {
-        closed = true;
-        queued.values().forEach(this::finished);
-        queued.clear();
+    void close() {
+        List<Job> dropped;
+        synchronized (this) {
+            closed = true;
+            dropped = List.copyOf(queued.values());
+            queued.clear();
+        }
+        dropped.forEach(this::finished);
     }
 }

@@ -1,123 +1,94 @@
 package dev.ledgerline.core.scan.index;
 
-import dev.ledgerline.core.scan.interval.BranchFree;
 import dev.ledgerline.core.scan.interval.Intervals;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Orders intervals so that neighbours have both a similar low and a similar high end: along a Z-order curve over the
- * ranks of the two ends in a sample of all ends.
+ * {@link Ranks} of the two ends.
  *
  * <p>Narrow intervals come out sorted by value. Wide and open ones gather in pages of their own instead of stretching
  * every page's hull, and a column in which every file is wide is still ordered for {@code x > v} as for {@code x < v}.
- * Ranks make all this independent of how the values are spread.
+ *
+ * <p>One pass deals the intervals into the curve's regions. A second orders each region, which fits the processor's
+ * cache, and no more finely than pages can show. For one thread.
  */
 final class CurveOrder {
-    /** A curve position and two places in the order. */
-    static final int BYTES_PER_INTERVAL = 3 * Integer.BYTES;
+    /** A curve position and a place in the order. */
+    static final int BYTES_PER_INTERVAL = 2 * Integer.BYTES;
 
-    private static final int RANK_BITS = 14;
-    private static final int RANKS = 1 << RANK_BITS;
-    private static final int INTERVALS_PER_SAMPLE = 64;
-    /** How many intervals are ranked side by side. */
-    private static final int STRIP = 512;
+    private static final int NUMBER_BITS = 20;
+    static final int MOST_INTERVALS = 1 << NUMBER_BITS;
 
-    private static final int SLICE = 128 * STRIP;
+    /** The end of a position, which shares an {@code int} with the interval's number. */
+    private static final int FINE_BITS = Integer.SIZE - NUMBER_BITS;
 
-    private final Intervals intervals;
-    private final Intervals.Abbreviations abbreviations;
-    private final int[] sample;
-    private final long[] abbreviatedSample;
-    private final long[] lows = new long[STRIP];
-    private final long[] highs = new long[STRIP];
-    private final long[] wideHighs = new long[STRIP];
-    private final int[] lowRanks = new int[STRIP];
-    private final int[] highRanks = new int[STRIP];
-    private final int[] wideRanks = new int[STRIP];
-    private final int[] wideIntervals = new int[STRIP];
+    private static final int REGIONS = 1 << (2 * Ranks.BITS - FINE_BITS);
+    private static final int LEFT_OUT = REGIONS << FINE_BITS;
+    private static final int SLICE = 128 * Ranks.STRIP;
 
-    private CurveOrder(Intervals intervals) {
-        this.intervals = intervals;
-        this.sample = sortedSample(intervals);
-        int outliers = sample.length / 64;
-        this.abbreviations = intervals.abbreviations(sample[outliers], sample[sample.length - 1 - outliers]);
-        this.abbreviatedSample =
-                Arrays.stream(sample).mapToLong(abbreviations::of).toArray();
+    /** First the positions by number, and in the end the order. */
+    private final int[] positions;
+
+    private final int[] dealt;
+    private final int[] regionEnds = new int[REGIONS + 1];
+    private final int[] fineEnds = new int[1 << FINE_BITS];
+    private final int[] lowRanks = new int[Ranks.STRIP];
+    private final int[] highRanks = new int[Ranks.STRIP];
+
+    CurveOrder(int mostIntervals) {
+        positions = new int[mostIntervals];
+        dealt = new int[mostIntervals];
     }
 
-    /** The numbers of the intervals, of which there is at least one. Those in one place on the curve keep their order. */
-    static int[] of(Intervals intervals, boolean abbreviationsAreExact, Runnable betweenSlices) {
-        CurveOrder curve = new CurveOrder(intervals);
-        int[] positions = new int[intervals.size()];
-        for (int from = 0; from < positions.length; from += STRIP) {
-            curve.place(from, Math.min(positions.length, from + STRIP), abbreviationsAreExact, positions);
+    int capacity() {
+        return positions.length;
+    }
+
+    /**
+     * Returns an array that starts with the numbers of the intervals that are not left out, of which there is at least
+     * one. It is valid until the next call.
+     */
+    int[] sort(Intervals intervals, BitSet leftOut, Runnable betweenSlices) {
+        int count = intervals.size();
+        Ranks ranks = new Ranks(intervals, leftOut);
+        for (int from = 0; from < count; from += Ranks.STRIP) {
+            place(ranks, from, Math.min(Ranks.STRIP, count - from));
             if (from % SLICE == 0) {
                 betweenSlices.run();
             }
         }
-        int[] order = new int[positions.length];
-        int[] halfSorted = new int[positions.length];
-        Arrays.setAll(order, i -> i);
-        sortByDigit(positions, 0, order, halfSorted);
-        sortByDigit(positions, RANK_BITS, halfSorted, order);
-        return order;
-    }
-
-    private static int[] sortedSample(Intervals intervals) {
-        int count = Math.min(RANKS - 1, 1 + intervals.size() / INTERVALS_PER_SAMPLE);
-        Integer[] ends = new Integer[count];
-        Arrays.setAll(ends, i -> 2 * (int) ((long) i * intervals.size() / count) + (i & 1));
-        Arrays.sort(ends, intervals::compareEnds);
-        return Arrays.stream(ends).mapToInt(Integer::intValue).toArray();
-    }
-
-    private void place(int from, int to, boolean exact, int[] positions) {
-        int count = to - from;
-        for (int i = 0; i < count; i++) {
-            lows[i] = abbreviations.of(2 * (from + i));
-            highs[i] = abbreviations.of(2 * (from + i) + 1);
-        }
-        BranchFree.firstNotBelow(abbreviatedSample, 0, sample.length, lows, count, lowRanks);
-        rankHighs(count);
-        for (int i = 0; i < count; i++) {
-            int lowRank = exact ? lowRanks[i] : breakTie(2 * (from + i), lows[i], lowRanks[i]);
-            int highRank = exact ? highRanks[i] : breakTie(2 * (from + i) + 1, highs[i], highRanks[i]);
-            positions[from + i] = spread(lowRank) << 1 | spread(highRank);
-        }
-    }
-
-    /** A narrow interval's high end has its low end's rank, and needs no search. */
-    private void rankHighs(int count) {
-        int wide = 0;
-        for (int i = 0; i < count; i++) {
-            highRanks[i] = lowRanks[i];
-            if (lowRanks[i] < sample.length && highs[i] > abbreviatedSample[lowRanks[i]]) {
-                wideIntervals[wide] = i;
-                wideHighs[wide++] = highs[i];
+        leftOut.stream().forEach(number -> positions[number] = LEFT_OUT);
+        Arrays.fill(regionEnds, 0);
+        inStrips(count, this::countRegions);
+        accumulate(regionEnds, regionEnds.length, 0);
+        inStrips(count, this::deal);
+        for (int region = 0, from = 0; region < REGIONS; from = regionEnds[region++]) {
+            if (regionEnds[region] > from) {
+                orderRegion(from, regionEnds[region]);
             }
         }
-        BranchFree.firstNotBelow(abbreviatedSample, 0, sample.length, wideHighs, wide, wideRanks);
-        for (int i = 0; i < wide; i++) {
-            highRanks[wideIntervals[i]] = wideRanks[i];
+        return positions;
+    }
+
+    private interface Strip {
+        void run(int from, int to);
+    }
+
+    /** A method that is called often is compiled once and soon; one long loop is compiled late, and several times. */
+    private static void inStrips(int count, Strip strip) {
+        for (int from = 0; from < count; from += Ranks.STRIP) {
+            strip.run(from, Math.min(count, from + Ranks.STRIP));
         }
     }
 
-    /** The rank of an end among the samples from {@code rank} on that have its abbreviation. */
-    private int breakTie(int end, long abbreviation, int rank) {
-        if (rank == sample.length || abbreviatedSample[rank] != abbreviation) {
-            return rank;
+    private void place(Ranks ranks, int from, int count) {
+        ranks.rank(from, count, lowRanks, highRanks);
+        for (int i = 0; i < count; i++) {
+            lowRanks[i] = spread(lowRanks[i]) << 1 | spread(highRanks[i]);
         }
-        int low = rank;
-        int high = sample.length;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (abbreviatedSample[middle] == abbreviation && intervals.compareEnds(sample[middle], end) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        System.arraycopy(lowRanks, 0, positions, from, count);
     }
 
     /** Puts a zero before each of the low 16 bits. */
@@ -128,17 +99,40 @@ final class CurveOrder {
         return (bits | bits << 1) & 0x55555555;
     }
 
-    /** One stable pass of a radix sort. */
-    private static void sortByDigit(int[] positions, int shift, int[] from, int[] to) {
-        int[] next = new int[RANKS + 1];
-        for (int position : positions) {
-            next[(position >>> shift & (RANKS - 1)) + 1]++;
+    private void countRegions(int from, int to) {
+        for (int i = from; i < to; i++) {
+            regionEnds[positions[i] >>> FINE_BITS]++;
         }
-        for (int digit = 1; digit < RANKS; digit++) {
-            next[digit] += next[digit - 1];
+    }
+
+    private void deal(int from, int to) {
+        for (int i = from; i < to; i++) {
+            dealt[regionEnds[positions[i] >>> FINE_BITS]++] = positions[i] << NUMBER_BITS | i;
         }
-        for (int interval : from) {
-            to[next[positions[interval] >>> shift & (RANKS - 1)]++] = interval;
+    }
+
+    /** Narrow intervals lie on a diagonal, so it takes two bits of position to halve them. */
+    private void orderRegion(int from, int to) {
+        int halvings = Integer.SIZE - Integer.numberOfLeadingZeros((to - from) / (Page.MOST_ENTRIES / 2));
+        int bits = Math.min(FINE_BITS, 2 * halvings);
+        int shift = FINE_BITS - bits;
+        Arrays.fill(fineEnds, 0, 1 << bits, 0);
+        for (int i = from; i < to; i++) {
+            fineEnds[dealt[i] >>> NUMBER_BITS >>> shift]++;
+        }
+        accumulate(fineEnds, 1 << bits, from);
+        for (int i = from; i < to; i++) {
+            positions[fineEnds[dealt[i] >>> NUMBER_BITS >>> shift]++] = dealt[i] & (MOST_INTERVALS - 1);
+        }
+    }
+
+    /** Turns counts into the places where their groups start. Dealing then moves each to its group's end. */
+    private static void accumulate(int[] counts, int groups, int first) {
+        int next = first;
+        for (int group = 0; group < groups; group++) {
+            int count = counts[group];
+            counts[group] = next;
+            next += count;
         }
     }
 }

@@ -6,16 +6,13 @@ import dev.ledgerline.core.scan.interval.FacetReader;
 import dev.ledgerline.core.scan.interval.FacetStreams;
 import dev.ledgerline.core.scan.interval.Intervals;
 import dev.ledgerline.core.store.CacheFile;
-import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Builds one index. It orders as many rows at a time as its memory holds, and all such batches go under one root: less
  * memory means a few more pages to read per search, and no spill.
  */
 final class IndexBuilder {
-    /** The row's number and its part in the ordering. */
-    private static final int SPARE_BYTES_PER_ROW = Integer.BYTES + CurveOrder.BYTES_PER_INTERVAL;
-
     /** A block's vectors, the sample and the pages. */
     private static final int FIXED_BYTES = 1 << 20;
 
@@ -29,7 +26,12 @@ final class IndexBuilder {
     private final int[] chosen = new int[FacetReader.MOST_BLOCK_ROWS];
     private final Intervals batch;
     private final Page leaf;
-    private int[] batchRows;
+    private final CurveOrder curve;
+
+    /** The batch's rows that have no interval. They keep their places, so that a place gives the row. */
+    private final BitSet absent = new BitSet();
+
+    private int batchFirstRow;
 
     IndexBuilder(Section section, IndexKey key, CacheFile file, long memoryBytes, Runnable betweenSlices) {
         this.section = section;
@@ -38,14 +40,15 @@ final class IndexBuilder {
         this.betweenSlices = betweenSlices;
         this.leaf = new Page(streams.newIntervals());
         this.batch = streams.newIntervals();
-        int capacity = batch.allocate(section.rows(), Math.max(0, memoryBytes - FIXED_BYTES), SPARE_BYTES_PER_ROW);
-        this.batchRows = new int[capacity];
+        int capacity =
+                batch.allocate(section.rows(), Math.max(0, memoryBytes - FIXED_BYTES), CurveOrder.BYTES_PER_INTERVAL);
+        this.curve = new CurveOrder(Math.max(capacity, Math.min(section.rows(), FacetReader.MOST_BLOCK_ROWS)));
     }
 
     /** The memory with which a section is usually ordered in one batch. */
     static long wantedBytes(Section section, FacetStreams streams) {
         int keyBytes = streams.hasByteKeys() ? 80 : 2 * Long.BYTES;
-        return FIXED_BYTES + (long) section.rows() * (keyBytes + SPARE_BYTES_PER_ROW);
+        return FIXED_BYTES + (long) section.rows() * (keyBytes + CurveOrder.BYTES_PER_INTERVAL);
     }
 
     /** Returns false if the disk had no room. */
@@ -76,43 +79,52 @@ final class IndexBuilder {
         int firstRow = part.blockFirstRow(block);
         int from = Math.max(0, section.firstRow() - firstRow);
         int to = Math.min(part.blockRows(block), section.endRow() - firstRow);
+        if (to <= from) {
+            return;
+        }
         for (int row = from; row < to; row++) {
             chosen[row - from] = row;
         }
-        int count = reader.keepPresent(streams, part, block, chosen, Math.max(0, to - from));
-        if (count == 0) {
-            return;
-        }
+        int present = reader.keepPresent(streams, part, block, chosen, to - from);
         Intervals intervals = reader.read(streams, part, block);
-        if (!batch.hasRoomFor(intervals)) {
+        if (!batch.hasRoomFor(intervals) || batch.size() + to - from > curve.capacity()) {
             writeBatch();
         }
-        if (batch.size() + count > batchRows.length) {
-            batchRows = Arrays.copyOf(batchRows, batch.size() + count);
+        if (batch.size() == 0) {
+            batchFirstRow = firstRow + from;
         }
-        for (int i = 0; i < count; i++) {
-            batchRows[batch.size() + i] = firstRow + chosen[i];
+        if (present < to - from) {
+            absent.set(batch.size(), batch.size() + to - from);
+            for (int i = 0; i < present; i++) {
+                absent.clear(batch.size() + chosen[i] - from);
+            }
         }
-        batch.addChosen(intervals, chosen, 0, count);
+        batch.addRange(intervals, from, to);
     }
 
     /** Leaves the last leaf open, so that all but the index's last are full and three levels are enough. */
     private void writeBatch() {
-        if (batch.size() == 0) {
-            return;
-        }
-        int[] order = CurveOrder.of(batch, !streams.hasByteKeys(), betweenSlices);
-        for (int from = 0; from < order.length; ) {
-            int count = Math.min(order.length - from, Page.MOST_ENTRIES - leaf.size());
-            for (int i = 0; i < count; i++) {
-                leaf.targets[leaf.size() + i] = batchRows[order[from + i]];
-            }
-            leaf.intervals.addChosen(batch, order, from, from + count);
-            from += count;
-            if (leaf.size() == Page.MOST_ENTRIES) {
-                tree.add(leaf);
+        int present = batch.size() - absent.cardinality();
+        if (present > 0) {
+            int[] order = curve.sort(batch, absent, betweenSlices);
+            for (int from = 0; from < present; ) {
+                from = fillLeaf(order, from, present);
+                if (leaf.size() == Page.MOST_ENTRIES) {
+                    tree.add(leaf);
+                }
             }
         }
         batch.clear();
+        absent.clear();
+    }
+
+    /** Returns the first place in the order that did not fit. */
+    private int fillLeaf(int[] order, int from, int to) {
+        int count = Math.min(to - from, Page.MOST_ENTRIES - leaf.size());
+        for (int i = 0; i < count; i++) {
+            leaf.targets[leaf.size() + i] = (long) batchFirstRow + order[from + i];
+        }
+        leaf.intervals.addChosen(batch, order, from, from + count);
+        return from + count;
     }
 }

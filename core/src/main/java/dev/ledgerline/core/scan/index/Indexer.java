@@ -11,6 +11,7 @@ import dev.ledgerline.core.store.Resources;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,14 +24,13 @@ public final class Indexer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
 
     /** Enough to order a section of numbers in one batch. More would gain little. */
-    private static final long MOST_BUILD_BYTES = 33L << 20;
+    private static final long MOST_BUILD_BYTES = 25L << 20;
     /** With less, batches are so small that every search pays for it. */
     private static final long FEWEST_BUILD_BYTES = 6L << 20;
 
     /** New runs get the indexes that plans have used within this time. */
     private static final Duration INTEREST = Duration.ofDays(1);
 
-    private static final Duration HURRY = Duration.ofMillis(100);
     /** After this many rows a builder gives its core back to the queue. */
     private static final int ROWS_PER_TURN = 1 << 18;
 
@@ -39,7 +39,6 @@ public final class Indexer implements AutoCloseable {
     private final BuildQueue queue;
     private final long memoryBytes;
     private final Map<FacetStreams, Long> lastUseNanos = new ConcurrentHashMap<>();
-    private volatile long hurryUntilNanos;
     private volatile boolean closed;
 
     public Indexer(Resources resources, Indexes indexes) {
@@ -47,7 +46,6 @@ public final class Indexer implements AutoCloseable {
         this.indexes = indexes;
         this.queue = new BuildQueue(resources.platform());
         this.memoryBytes = resources.memory().limitBytes(Use.PLAN) * 2 / 3;
-        this.hurryUntilNanos = resources.platform().nanoTime();
     }
 
     public void noteUse(FacetStreams streams) {
@@ -89,15 +87,20 @@ public final class Indexer implements AutoCloseable {
         }
     }
 
-    /** Builds on every core for the next moment. */
-    public void hurry() {
-        hurryUntilNanos = resources.platform().nanoTime() + HURRY.toNanos();
+    /** Builds on every core until this facet's queued indexes are built or given up on, and then completes. */
+    public CompletableFuture<Void> hurry(FacetStreams streams) {
+        CompletableFuture<Void> built = queue.await(streams);
         startBuilders();
+        return built;
     }
 
-    /** Whether an index of this facet is queued or being built in the background. */
-    public boolean isPending(FacetStreams streams) {
-        return queue.isPending(streams);
+    /** Whether plans are waiting for an index. */
+    public boolean isAwaited() {
+        return queue.isAwaited();
+    }
+
+    public boolean isAwaited(FacetStreams streams) {
+        return queue.isAwaited(streams);
     }
 
     public long pendingRows() {
@@ -106,8 +109,7 @@ public final class Indexer implements AutoCloseable {
 
     private int mostBuilders() {
         int cores = resources.cores().count();
-        boolean hurried = resources.platform().nanoTime() - hurryUntilNanos < 0;
-        return (int) Math.max(1, Math.min(hurried ? cores : cores / 2, memoryBytes / FEWEST_BUILD_BYTES));
+        return (int) Math.max(1, Math.min(isAwaited() ? cores : cores / 2, memoryBytes / FEWEST_BUILD_BYTES));
     }
 
     private void startBuilders() {

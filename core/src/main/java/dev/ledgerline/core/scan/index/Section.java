@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Up to a million consecutive rows of a run: what one index covers, and what one core prunes at a time. */
 public record Section(Run run, int firstRow, int endRow) {
-    private static final int MOST_ROWS = 1 << 20;
+    private static final int MOST_ROWS = CurveOrder.MOST_INTERVALS;
 
     /** Below this, reading the rows costs little more than opening an index. */
     static final int FEWEST_INDEXED_ROWS = 1024;

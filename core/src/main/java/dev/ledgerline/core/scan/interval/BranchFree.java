@@ -29,10 +29,14 @@ public final class BranchFree {
     public static void firstNotBelow(long[] ascending, int from, int to, long[] keys, int count, int[] places) {
         Arrays.fill(places, 0, count, from);
         for (int length = to - from; length > 0; length >>= 1) {
-            int half = (length + 1) >> 1;
-            for (int i = 0; i < count; i++) {
-                places[i] += half & (int) (signIfLess(ascending[places[i] + half - 1], keys[i]) >> (Long.SIZE - 1));
-            }
+            advance(ascending, (length + 1) >> 1, keys, count, places);
+        }
+    }
+
+    /** One step of those searches: each place moves on by {@code distance} if all that it passes is below its key. */
+    public static void advance(long[] ascending, int distance, long[] keys, int count, int[] places) {
+        for (int i = 0; i < count; i++) {
+            places[i] += distance & (int) (signIfLess(ascending[places[i] + distance - 1], keys[i]) >> (Long.SIZE - 1));
         }
     }
 }

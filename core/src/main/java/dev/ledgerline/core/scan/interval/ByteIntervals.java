@@ -51,10 +51,39 @@ final class ByteIntervals extends Intervals {
     void addRows(Vector lows, Vector highs, int count, Coverage coverage) {
         makeRoom(count);
         for (int row = 0; row < count; row++) {
+            if (lows instanceof BytesVector lowTexts && highs instanceof BytesVector highTexts) {
+                row = addShortTexts(lowTexts, highTexts, row, count);
+                if (row == count) {
+                    return;
+                }
+            }
             put(2 * size, lows, row, OPEN_LOW, Coverage.EXACT);
             put(2 * size + 1, highs, row, OPEN_HIGH, coverage);
             size++;
         }
+    }
+
+    /** The usual case on its own: adds rows while both ends are there, and too short to be cut. Returns the next row. */
+    private int addShortTexts(BytesVector lows, BytesVector highs, int from, int to) {
+        int row = from;
+        int at = usedBytes();
+        for (int end = 2 * size; row < to && lows.isPresent(row) && highs.isPresent(row); row++, end += 2) {
+            int lowLength = lows.length(row);
+            int highLength = highs.length(row);
+            if (highLength >= Coverage.CUT_CHARACTERS || at + lowLength + highLength + 2 > data.length) {
+                break;
+            }
+            data[at] = KEY;
+            ShortBytes.append(lows.data(), lows.start(row), data, at + 1, lowLength);
+            at += 1 + lowLength;
+            starts[end + 1] = at;
+            data[at] = KEY;
+            ShortBytes.append(highs.data(), highs.start(row), data, at + 1, highLength);
+            at += 1 + highLength;
+            starts[end + 2] = at;
+        }
+        size += row - from;
+        return row;
     }
 
     private void put(int end, Vector values, int row, byte open, Coverage coverage) {
@@ -88,34 +117,86 @@ final class ByteIntervals extends Intervals {
     }
 
     @Override
+    public void addRange(Intervals source, int from, int to) {
+        ByteIntervals that = (ByteIntervals) source;
+        makeRoom(to - from);
+        int bytes = that.starts[2 * to] - that.starts[2 * from];
+        int at = usedBytes();
+        makeRoomForBytes(at + bytes);
+        System.arraycopy(that.data, that.starts[2 * from], data, at, bytes);
+        int distance = at - that.starts[2 * from];
+        for (int end = 1; end <= 2 * (to - from); end++) {
+            starts[2 * size + end] = that.starts[2 * from + end] + distance;
+        }
+        size += to - from;
+    }
+
+    /** In loops this short the cache misses overlap. One loop that did everything would suffer them one by one. */
+    @Override
     public void addChosen(Intervals source, int[] chosen, int from, int to) {
         ByteIntervals that = (ByteIntervals) source;
         makeRoom(to - from);
-        // In a loop this short the cache misses overlap. The copies below would suffer them one after another.
-        for (int i = from; i < to; i++) {
-            touched |= that.data[that.starts[2 * chosen[i]]] | that.data[that.starts[2 * chosen[i] + 2] - 1];
+        for (int i = from, end = 2 * size; i < to; i++, end += 2) {
+            starts[end + 1] = starts[end] + that.length(2 * chosen[i]);
+            starts[end + 2] = starts[end + 1] + that.length(2 * chosen[i] + 1);
         }
+        makeRoomForBytes(starts[2 * (size + to - from)]);
+        int bits = 0;
         for (int i = from; i < to; i++) {
-            add(that, 2 * chosen[i], 2 * chosen[i] + 1);
+            bits |= that.data[that.starts[2 * chosen[i]]] | that.data[that.starts[2 * chosen[i] + 2] - 1];
         }
+        touched = bits;
+        for (int i = from, end = 2 * size; i < to; i++, end += 2) {
+            ShortBytes.copy(that.data, that.starts[2 * chosen[i]], data, starts[end], starts[end + 2] - starts[end]);
+        }
+        size += to - from;
     }
 
     @Override
     public void addHull(Intervals source) {
-        int low = 0;
-        int high = 1;
-        for (int end = 2; end < 2 * source.size; end += 2) {
-            low = source.compareEnds(end, low) < 0 ? end : low;
-            high = source.compareEnds(end + 1, high) > 0 ? end + 1 : high;
-        }
+        ByteIntervals that = (ByteIntervals) source;
         makeRoom(1);
-        add((ByteIntervals) source, low, high);
+        copy(2 * size, that, that.extreme(0, -1));
+        copy(2 * size + 1, that, that.extreme(1, 1));
+        size++;
     }
 
-    private void add(ByteIntervals source, int lowEnd, int highEnd) {
-        copy(2 * size, source, lowEnd);
-        copy(2 * size + 1, source, highEnd);
-        size++;
+    /** Among every other end from {@code first} on, the greatest if {@code sign} is 1, and the least if it is -1. */
+    private int extreme(int first, int sign) {
+        int prefix = sharedByEveryOther(first);
+        long flip = sign >> 1;
+        int best = first;
+        long bestHead = head(best, prefix) ^ flip;
+        for (int end = first + 2; end < 2 * size; end += 2) {
+            long head = head(end, prefix) ^ flip;
+            if (head >= bestHead && (head > bestHead || sign * compareEnds(end, best) > 0)) {
+                best = end;
+                bestHead = head;
+            }
+        }
+        return best;
+    }
+
+    private int sharedByEveryOther(int first) {
+        int shared = length(first);
+        for (int end = first + 2; end < 2 * size; end += 2) {
+            if (!startsLike(end, first, shared)) {
+                shared = sharedBytes(end, first);
+            }
+        }
+        return shared;
+    }
+
+    /** Whether two ends share their first bytes, of which the model has enough. */
+    private boolean startsLike(int end, int model, int bytes) {
+        return length(end) >= bytes
+                && (bytes <= Long.BYTES
+                        ? ShortBytes.head(data, starts[end], bytes) == ShortBytes.head(data, starts[model], bytes)
+                        : ShortBytes.sharedPrefix(data, starts[end], bytes, data, starts[model], bytes) == bytes);
+    }
+
+    private long head(int end, int skippedBytes) {
+        return ShortBytes.head(data, starts[end] + skippedBytes, length(end) - skippedBytes);
     }
 
     private void copy(int end, ByteIntervals source, int sourceEnd) {
@@ -137,56 +218,87 @@ final class ByteIntervals extends Intervals {
     @Override
     public Abbreviations abbreviations(int lowEnd, int highEnd) {
         int prefix = sharedBytes(lowEnd, highEnd);
-        return end -> {
-            if (sharedBytes(end, lowEnd) < prefix) {
+        return new Abbreviations() {
+            @Override
+            public long of(int end) {
+                if (startsLike(end, lowEnd, prefix)) {
+                    return head(end, prefix);
+                }
                 return compareEnds(end, lowEnd) < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
             }
-            return ShortBytes.head(data, starts[end] + prefix, length(end) - prefix);
+
+            @Override
+            public void fill(int from, int count, long[] lows, long[] highs) {
+                for (int i = 0; i < count; i++) {
+                    lows[i] = of(2 * (from + i));
+                    highs[i] = of(2 * (from + i) + 1);
+                }
+            }
         };
     }
 
     @Override
     public int mostEncodedBytes() {
-        return 2 * PackedLongs.mostBytes(2 * size) + usedBytes();
+        return Integer.BYTES + PackedLongs.mostBytes(2 * size) + PackedLongs.mostBytes(size) + 2 * usedBytes();
     }
 
-    /** Front-codes each end against the one before it. */
+    /** Leaves out of each low what all lows start with, and out of each high what it shares with its low. */
     @Override
     public void writeTo(ByteBuffer out) {
-        makeRoomForLengths(2 * size);
-        for (int end = 0; end < 2 * size; end++) {
-            sharedLengths[end] = end == 0 ? 0 : sharedBytes(end, end - 1);
-            lengths[end] = length(end);
+        makeRoomForLengths(size);
+        int prefix = size == 0 ? 0 : sharedByEveryOther(0);
+        out.putInt(prefix).put(data, 0, prefix);
+        for (int i = 0; i < size; i++) {
+            lengths[2 * i] = length(2 * i);
+            lengths[2 * i + 1] = length(2 * i + 1);
+            sharedLengths[i] = sharedBytes(2 * i, 2 * i + 1);
         }
-        PackedLongs.write(sharedLengths, 2 * size, out);
         PackedLongs.write(lengths, 2 * size, out);
-        int at = out.position();
+        PackedLongs.write(sharedLengths, size, out);
+        out.position(writeRests(prefix, out.array(), out.position()));
+    }
+
+    private int writeRests(int prefix, byte[] out, int start) {
+        int at = start;
         for (int end = 0; end < 2 * size; end++) {
-            int shared = (int) sharedLengths[end];
-            ShortBytes.append(data, starts[end] + shared, out.array(), at, length(end) - shared);
+            int shared = (end & 1) == 0 ? prefix : (int) sharedLengths[end >> 1];
+            ShortBytes.append(data, starts[end] + shared, out, at, length(end) - shared);
             at += length(end) - shared;
         }
-        out.position(at);
+        return at;
     }
 
     @Override
     public void readFrom(ByteBuffer in, int count) {
         size = 0;
         makeRoom(count);
-        makeRoomForLengths(2 * count);
-        PackedLongs.read(in, 2 * count, sharedLengths);
-        PackedLongs.read(in, 2 * count, lengths);
-        int from = in.position();
+        makeRoomForLengths(count);
+        int prefix = in.getInt();
+        int prefixStart = in.position();
+        PackedLongs.read(in.position(prefixStart + prefix), 2 * count, lengths);
+        PackedLongs.read(in, count, sharedLengths);
         for (int end = 0; end < 2 * count; end++) {
-            int shared = (int) sharedLengths[end];
-            int rest = (int) lengths[end] - shared;
-            int at = claim(end, shared + rest);
-            ShortBytes.copy(data, starts[Math.max(0, end - 1)], data, at, shared);
-            ShortBytes.append(in.array(), from, data, at + shared, rest);
-            from += rest;
+            starts[end + 1] = starts[end] + (int) lengths[end];
         }
-        in.position(from);
         size = count;
+        makeRoomForBytes(usedBytes() + prefix);
+        in.position(readRests(in.array(), prefixStart, prefix, in.position()));
+    }
+
+    private int readRests(byte[] in, int prefixStart, int prefix, int start) {
+        int from = start;
+        for (int low = 0; low < 2 * size; low += 2) {
+            int shared = (int) sharedLengths[low >> 1];
+            int highRest = from + length(low) - prefix;
+            ShortBytes.append(in, prefixStart, data, starts[low], prefix);
+            ShortBytes.append(in, from, data, starts[low] + prefix, length(low) - prefix);
+            // From the page again: reading back what has just been written in pieces would stall the processor.
+            ShortBytes.append(in, prefixStart, data, starts[low + 1], prefix);
+            ShortBytes.append(in, from, data, starts[low + 1] + prefix, Math.max(0, shared - prefix));
+            ShortBytes.append(in, highRest, data, starts[low + 1] + shared, length(low + 1) - shared);
+            from = highRest + length(low + 1) - shared;
+        }
+        return from;
     }
 
     private int sharedBytes(int end, int otherEnd) {
@@ -205,10 +317,14 @@ final class ByteIntervals extends Intervals {
     private int claim(int end, int length) {
         int start = starts[end];
         starts[end + 1] = start + length;
-        if (start + length > data.length) {
-            data = Arrays.copyOf(data, Math.max(start + length + 256, data.length + (data.length >> 1)));
-        }
+        makeRoomForBytes(start + length);
         return start;
+    }
+
+    private void makeRoomForBytes(int total) {
+        if (total > data.length) {
+            data = Arrays.copyOf(data, Math.max(total + 256, data.length + (data.length >> 1)));
+        }
     }
 
     private void makeRoom(int more) {
@@ -217,10 +333,10 @@ final class ByteIntervals extends Intervals {
         }
     }
 
-    private void makeRoomForLengths(int ends) {
-        if (ends > lengths.length) {
-            lengths = new long[ends];
-            sharedLengths = new long[ends];
+    private void makeRoomForLengths(int count) {
+        if (count > sharedLengths.length) {
+            lengths = new long[2 * count];
+            sharedLengths = new long[count];
         }
     }
 }

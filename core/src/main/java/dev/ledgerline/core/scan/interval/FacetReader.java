@@ -12,8 +12,13 @@ import dev.ledgerline.core.run.Vector;
 public final class FacetReader {
     public static final int MOST_BLOCK_ROWS = 4096;
 
+    /** The most that {@link #selectAmong} takes. */
+    public static final int FEW_ROWS = MOST_BLOCK_ROWS / 16;
+
     private final BlockReader blocks = new BlockReader();
     private final Buffers buffers = new Buffers();
+    private final Buffers chosen = new Buffers();
+    private final int[] passedAmong = new int[FEW_ROWS];
 
     /** Writes the rows that pass, counted from the block's start, to the front of {@code passed}, and counts them. */
     public int select(Filter filter, Part part, int block, int[] passed) {
@@ -44,6 +49,36 @@ public final class FacetReader {
         Intervals intervals = buffers.emptyIntervals(streams);
         intervals.addRows(lows, highs, part.blockRows(block), streams.coverage);
         return intervals;
+    }
+
+    /** Narrows the first {@code count} of {@code rows}, which are few and ascend, to those that pass, and counts those. */
+    public int selectAmong(Filter filter, Part part, int block, int[] rows, int count) {
+        FacetStreams streams = filter.streams();
+        Kind kind = streams.low == null ? Kind.LONG : streams.low.kind();
+        Vector lows = chosen.emptyLows(kind);
+        Vector highs = chosen.emptyHighs(kind);
+        if (streams.low != null && streams.low.equals(streams.high)) {
+            highs = pick(part, streams.low, block, rows, count, lows);
+        } else if (streams.low != null && streams.high != null) {
+            lows = filter.sieve().needsLows() ? pick(part, streams.low, block, rows, count, lows) : lows;
+            highs = filter.sieve().needsHighs() ? pick(part, streams.high, block, rows, count, highs) : highs;
+        }
+        Intervals intervals = chosen.emptyIntervals(streams);
+        intervals.addRows(lows, highs, count, streams.coverage);
+        int passed = filter.sieve().select(intervals, passedAmong);
+        for (int i = 0; i < passed; i++) {
+            rows[i] = rows[passedAmong[i]];
+        }
+        return keepPresent(streams, part, block, rows, passed);
+    }
+
+    private Vector pick(Part part, StreamId stream, int block, int[] rows, int count, Vector into) {
+        Vector span = buffers.emptyLows(stream.kind());
+        blocks.read(part, stream, block, rows[0], rows[count - 1] + 1, span);
+        for (int i = 0; i < count; i++) {
+            into.copy(i, span, rows[i] - rows[0]);
+        }
+        return into;
     }
 
     /** Narrows the first {@code count} of {@code rows} to the files that have an interval, and counts those. */
@@ -83,6 +118,6 @@ public final class FacetReader {
     }
 
     public long retainedBytes() {
-        return buffers.retainedBytes();
+        return buffers.retainedBytes() + chosen.retainedBytes();
     }
 }

@@ -30,6 +30,9 @@ public abstract sealed class Intervals permits LongIntervals, ByteIntervals {
     /** Adds the first {@code count} rows of two vectors, in which a missing value is an open end. */
     abstract void addRows(Vector lows, Vector highs, int count, Coverage coverage);
 
+    /** Adds the intervals {@code [from, to)} of {@code source}. */
+    public abstract void addRange(Intervals source, int from, int to);
+
     /** Adds the intervals of {@code source} whose numbers are at {@code [from, to)} in {@code chosen}. */
     public abstract void addChosen(Intervals source, int[] chosen, int from, int to);
 
@@ -52,5 +55,8 @@ public abstract sealed class Intervals permits LongIntervals, ByteIntervals {
     /** Numbers for the ends, in their order. Different ends may get the same number. */
     public interface Abbreviations {
         long of(int end);
+
+        /** Abbreviates both ends of {@code count} intervals, starting at {@code from}. */
+        void fill(int from, int count, long[] lows, long[] highs);
     }
 }

@@ -71,6 +71,15 @@ final class LongIntervals extends Intervals {
     }
 
     @Override
+    public void addRange(Intervals source, int from, int to) {
+        LongIntervals that = (LongIntervals) source;
+        makeRoom(to - from);
+        System.arraycopy(that.lows, from, lows, size, to - from);
+        System.arraycopy(that.highs, from, highs, size, to - from);
+        size += to - from;
+    }
+
+    @Override
     public void addChosen(Intervals source, int[] chosen, int from, int to) {
         LongIntervals that = (LongIntervals) source;
         makeRoom(to - from);
@@ -102,7 +111,18 @@ final class LongIntervals extends Intervals {
 
     @Override
     public Abbreviations abbreviations(int lowEnd, int highEnd) {
-        return this::key;
+        return new Abbreviations() {
+            @Override
+            public long of(int end) {
+                return key(end);
+            }
+
+            @Override
+            public void fill(int from, int count, long[] someLows, long[] someHighs) {
+                System.arraycopy(lows, from, someLows, 0, count);
+                System.arraycopy(highs, from, someHighs, 0, count);
+            }
+        };
     }
 
     private long key(int end) {

@@ -23,14 +23,12 @@ public final class PackedLongs {
 
     public static void write(long[] values, int count, ByteBuffer out) {
         long least = count == 0 ? 0 : values[0];
+        long greatest = least;
         for (int i = 1; i < count; i++) {
             least = Math.min(least, values[i]);
+            greatest = Math.max(greatest, values[i]);
         }
-        long bits = 0;
-        for (int i = 0; i < count; i++) {
-            bits |= values[i] - least;
-        }
-        int width = (Long.SIZE - Long.numberOfLeadingZeros(bits) + Byte.SIZE - 1) / Byte.SIZE;
+        int width = (Long.SIZE - Long.numberOfLeadingZeros(greatest - least) + Byte.SIZE - 1) / Byte.SIZE;
         byte[] bytes = out.putLong(least).put((byte) width).array();
         int start = out.position();
         for (int i = 0; i < count; i++) {
