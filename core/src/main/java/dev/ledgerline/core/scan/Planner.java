@@ -121,7 +121,7 @@ public final class Planner implements AutoCloseable {
 
     /** Whether indexes are being built in the background. */
     public boolean isIndexing() {
-        return workshop.indexer.pendingRows() > 0;
+        return workshop.indexer.isBuilding();
     }
 
     /** Stops building indexes. Those that are finished stay on the local disk for the next process. */

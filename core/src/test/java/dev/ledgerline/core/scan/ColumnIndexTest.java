@@ -132,6 +132,7 @@ class ColumnIndexTest {
             assertThat(pending.built()).isNotDone();
             release.countDown();
             pending.built().join();
+            fixture.awaitIndexes();
 
             assertThat(fixture.explain(sql).terms().get(0).blocksRead()).isZero();
             assertThat(select(fixture, sql)).isEqualTo(run.rowsOverlapping(NEEDLE, NEEDLE));

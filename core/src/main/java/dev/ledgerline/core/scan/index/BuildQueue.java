@@ -24,31 +24,35 @@ final class BuildQueue {
     private final Map<IndexKey, Job> queued = new LinkedHashMap<>();
     /** Oldest first. */
     private final Map<IndexKey, Long> begunNanos = new LinkedHashMap<>();
-    /** Of the jobs that are queued or running. */
-    private final Map<FacetStreams, Long> pendingRows = new HashMap<>();
+    /** How many are queued or running. */
+    private final Map<FacetStreams, Integer> pendingJobs = new HashMap<>();
 
     private final Map<FacetStreams, CompletableFuture<Void>> awaited = new ConcurrentHashMap<>();
     private int builders;
+    private int retiring;
     private boolean closed;
 
     BuildQueue(Platform platform) {
         this.platform = platform;
     }
 
-    synchronized void add(FacetStreams streams, List<Section> sections) {
+    /** Returns whether any of them was news. */
+    synchronized boolean add(FacetStreams streams, List<Section> sections) {
         long now = platform.nanoTime();
         for (Iterator<Long> oldest = begunNanos.values().iterator(); oldest.hasNext(); oldest.remove()) {
             if (now - oldest.next() < REBUILD_PAUSE.toNanos() && begunNanos.size() <= MOST_JOBS) {
                 break;
             }
         }
+        int before = queued.size();
         for (Section section : sections) {
             IndexKey key = IndexKey.of(section, streams);
             if (!closed && queued.size() < MOST_JOBS && !begunNanos.containsKey(key) && !queued.containsKey(key)) {
                 queued.put(key, new Job(section, streams));
-                pendingRows.merge(streams, (long) section.rows(), Long::sum);
+                pendingJobs.merge(streams, 1, Integer::sum);
             }
         }
+        return queued.size() > before;
     }
 
     /** If this returns true, the caller must start a builder. */
@@ -58,10 +62,11 @@ final class BuildQueue {
         return needed;
     }
 
-    /** A job, to be passed to {@link #finished} later; or null, which retires the builder. */
+    /** A job, to be passed to {@link #finished} later; or null, after which the builder calls {@link #retired}. */
     synchronized @Nullable Job next(int mostBuilders) {
         if (queued.isEmpty() || builders > mostBuilders) {
             builders--;
+            retiring++;
             return null;
         }
         IndexKey key = queued.keySet().stream()
@@ -75,9 +80,7 @@ final class BuildQueue {
     void finished(Job job) {
         CompletableFuture<Void> waiters;
         synchronized (this) {
-            long done = job.section().rows();
-            Long left =
-                    pendingRows.computeIfPresent(job.streams(), (streams, rows) -> rows == done ? null : rows - done);
+            Integer left = pendingJobs.computeIfPresent(job.streams(), (streams, jobs) -> jobs == 1 ? null : jobs - 1);
             waiters = left == null ? awaited.remove(job.streams()) : null;
         }
         if (waiters != null) {
@@ -92,7 +95,7 @@ final class BuildQueue {
 
     /** Completes when no job of this facet is queued or running. */
     synchronized CompletableFuture<Void> await(FacetStreams streams) {
-        return pendingRows.containsKey(streams)
+        return pendingJobs.containsKey(streams)
                 ? awaited.computeIfAbsent(streams, unused -> new CompletableFuture<>())
                 : CompletableFuture.completedFuture(null);
     }
@@ -105,8 +108,13 @@ final class BuildQueue {
         return !awaited.isEmpty();
     }
 
-    synchronized long pendingRows() {
-        return pendingRows.values().stream().mapToLong(Long::longValue).sum();
+    /** A builder that {@link #next} sent away has returned its memory. */
+    synchronized void retired() {
+        retiring--;
+    }
+
+    synchronized boolean isIdle() {
+        return pendingJobs.isEmpty() && builders + retiring == 0;
     }
 
     void close() {

@@ -24,15 +24,13 @@ final class CurveOrder {
     /** The end of a position, which shares an {@code int} with the interval's number. */
     private static final int FINE_BITS = Integer.SIZE - NUMBER_BITS;
 
-    private static final int REGIONS = 1 << (2 * Ranks.BITS - FINE_BITS);
-    private static final int LEFT_OUT = REGIONS << FINE_BITS;
     private static final int SLICE = 128 * Ranks.STRIP;
 
     /** First the positions by number, and in the end the order. */
     private final int[] positions;
 
     private final int[] dealt;
-    private final int[] regionEnds = new int[REGIONS + 1];
+    private final int[] regionEnds;
     private final int[] fineEnds = new int[1 << FINE_BITS];
     private final int[] lowRanks = new int[Ranks.STRIP];
     private final int[] highRanks = new int[Ranks.STRIP];
@@ -40,6 +38,12 @@ final class CurveOrder {
     CurveOrder(int mostIntervals) {
         positions = new int[mostIntervals];
         dealt = new int[mostIntervals];
+        regionEnds = new int[regionsOf(mostIntervals) + 1];
+    }
+
+    private static int regionsOf(int intervals) {
+        int highestRank = Ranks.samplesOf(intervals);
+        return 1 + (position(highestRank, highestRank) >>> FINE_BITS);
     }
 
     int capacity() {
@@ -59,12 +63,13 @@ final class CurveOrder {
                 betweenSlices.run();
             }
         }
-        leftOut.stream().forEach(number -> positions[number] = LEFT_OUT);
-        Arrays.fill(regionEnds, 0);
+        int regions = regionsOf(count);
+        leftOut.stream().forEach(number -> positions[number] = regions << FINE_BITS);
+        Arrays.fill(regionEnds, 0, regions + 1, 0);
         inStrips(count, this::countRegions);
-        accumulate(regionEnds, regionEnds.length, 0);
+        accumulate(regionEnds, regions + 1, 0);
         inStrips(count, this::deal);
-        for (int region = 0, from = 0; region < REGIONS; from = regionEnds[region++]) {
+        for (int region = 0, from = 0; region < regions; from = regionEnds[region++]) {
             if (regionEnds[region] > from) {
                 orderRegion(from, regionEnds[region]);
             }
@@ -86,9 +91,13 @@ final class CurveOrder {
     private void place(Ranks ranks, int from, int count) {
         ranks.rank(from, count, lowRanks, highRanks);
         for (int i = 0; i < count; i++) {
-            lowRanks[i] = spread(lowRanks[i]) << 1 | spread(highRanks[i]);
+            lowRanks[i] = position(lowRanks[i], highRanks[i]);
         }
         System.arraycopy(lowRanks, 0, positions, from, count);
+    }
+
+    private static int position(int lowRank, int highRank) {
+        return spread(lowRank) << 1 | spread(highRank);
     }
 
     /** Puts a zero before each of the low 16 bits. */

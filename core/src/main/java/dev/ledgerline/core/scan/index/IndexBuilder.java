@@ -13,16 +13,13 @@ import java.util.BitSet;
  * memory means a few more pages to read per search, and no spill.
  */
 final class IndexBuilder {
-    /** A block's vectors, the sample and the pages. */
-    private static final int FIXED_BYTES = 1 << 20;
-
     private static final int PARTS_AHEAD = 4;
 
     private final Section section;
     private final FacetStreams streams;
     private final TreeWriter tree;
     private final Runnable betweenSlices;
-    private final FacetReader reader = new FacetReader();
+    private final FacetReader reader;
     private final int[] chosen = new int[FacetReader.MOST_BLOCK_ROWS];
     private final Intervals batch;
     private final Page leaf;
@@ -33,22 +30,15 @@ final class IndexBuilder {
 
     private int batchFirstRow;
 
-    IndexBuilder(Section section, IndexKey key, CacheFile file, long memoryBytes, Runnable betweenSlices) {
+    IndexBuilder(Section section, IndexKey key, CacheFile file, Workspace.Batch room, Runnable betweenSlices) {
         this.section = section;
         this.streams = key.streams();
         this.tree = new TreeWriter(file, streams, ColumnIndex.sealOf(key));
         this.betweenSlices = betweenSlices;
         this.leaf = new Page(streams.newIntervals());
-        this.batch = streams.newIntervals();
-        int capacity =
-                batch.allocate(section.rows(), Math.max(0, memoryBytes - FIXED_BYTES), CurveOrder.BYTES_PER_INTERVAL);
-        this.curve = new CurveOrder(Math.max(capacity, Math.min(section.rows(), FacetReader.MOST_BLOCK_ROWS)));
-    }
-
-    /** The memory with which a section is usually ordered in one batch. */
-    static long wantedBytes(Section section, FacetStreams streams) {
-        int keyBytes = streams.hasByteKeys() ? 80 : 2 * Long.BYTES;
-        return FIXED_BYTES + (long) section.rows() * (keyBytes + CurveOrder.BYTES_PER_INTERVAL);
+        this.batch = room.intervals();
+        this.curve = room.curve();
+        this.reader = room.reader();
     }
 
     /** Returns false if the disk had no room. */
@@ -87,7 +77,7 @@ final class IndexBuilder {
         }
         int present = reader.keepPresent(streams, part, block, chosen, to - from);
         Intervals intervals = reader.read(streams, part, block);
-        if (!batch.hasRoomFor(intervals) || batch.size() + to - from > curve.capacity()) {
+        if (!batch.hasRoomFor(intervals, from, to) || batch.size() + to - from > curve.capacity()) {
             writeBatch();
         }
         if (batch.size() == 0) {

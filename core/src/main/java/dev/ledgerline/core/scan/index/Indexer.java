@@ -26,7 +26,7 @@ public final class Indexer implements AutoCloseable {
     /** Enough to order a section of numbers in one batch. More would gain little. */
     private static final long MOST_BUILD_BYTES = 25L << 20;
     /** With less, batches are so small that every search pays for it. */
-    private static final long FEWEST_BUILD_BYTES = 6L << 20;
+    private static final long FEWEST_BUILD_BYTES = 5L << 20;
 
     /** New runs get the indexes that plans have used within this time. */
     private static final Duration INTEREST = Duration.ofDays(1);
@@ -45,7 +45,7 @@ public final class Indexer implements AutoCloseable {
         this.resources = resources;
         this.indexes = indexes;
         this.queue = new BuildQueue(resources.platform());
-        this.memoryBytes = resources.memory().limitBytes(Use.PLAN) * 2 / 3;
+        this.memoryBytes = resources.memory().limitBytes(Use.PLAN) * 4 / 5;
     }
 
     public void noteUse(FacetStreams streams) {
@@ -57,10 +57,12 @@ public final class Indexer implements AutoCloseable {
      * asked for in more than one place, and all the rest is queued too.
      */
     public void request(FacetStreams streams, List<Section> lacking, List<Section> table) {
-        queue.add(streams, lacking);
-        List<Section> unindexed = unindexed(streams, table);
-        if (unindexed.size() < table.stream().filter(Section::isWorthIndexing).count()) {
-            queue.add(streams, unindexed);
+        if (queue.add(streams, lacking)) {
+            List<Section> unindexed = unindexed(streams, table);
+            if (unindexed.size()
+                    < table.stream().filter(Section::isWorthIndexing).count()) {
+                queue.add(streams, unindexed);
+            }
         }
         startBuilders();
     }
@@ -80,9 +82,11 @@ public final class Indexer implements AutoCloseable {
     public void prepare(Run run, List<Section> like) {
         long now = resources.platform().nanoTime();
         lastUseNanos.values().removeIf(used -> now - used > INTEREST.toNanos());
-        for (FacetStreams streams : lastUseNanos.keySet()) {
-            if (like.stream().anyMatch(section -> indexes.find(section, streams) != null)) {
-                Section.of(run).forEach(section -> build(new Job(section, streams)));
+        try (Workspace workspace = new Workspace(resources.memory())) {
+            for (FacetStreams streams : lastUseNanos.keySet()) {
+                if (like.stream().anyMatch(section -> indexes.find(section, streams) != null)) {
+                    Section.of(run).forEach(section -> build(new Job(section, streams), workspace));
+                }
             }
         }
     }
@@ -103,8 +107,8 @@ public final class Indexer implements AutoCloseable {
         return queue.isAwaited(streams);
     }
 
-    public long pendingRows() {
-        return queue.pendingRows();
+    public boolean isBuilding() {
+        return !queue.isIdle();
     }
 
     private int mostBuilders() {
@@ -114,29 +118,31 @@ public final class Indexer implements AutoCloseable {
 
     private void startBuilders() {
         while (queue.hireBuilder(mostBuilders())) {
-            scheduleTurn();
+            scheduleTurn(new Workspace(resources.memory()));
         }
     }
 
     /** At the priority of the scans that the index will replace: below it, they could starve their own cure. */
-    private void scheduleTurn() {
+    private void scheduleTurn(Workspace workspace) {
         var unused = resources.cores().submit(Cores.Priority.BULK, () -> {
-            if (takeTurn()) {
-                scheduleTurn();
+            if (takeTurn(workspace)) {
+                scheduleTurn(workspace);
             }
             return Boolean.TRUE;
         });
     }
 
     /** Returns false once this builder has retired. */
-    private boolean takeTurn() {
+    private boolean takeTurn(Workspace workspace) {
         for (int rows = 0; rows < ROWS_PER_TURN; ) {
             Job job = queue.next(mostBuilders());
             if (job == null) {
+                workspace.close();
+                queue.retired();
                 return false;
             }
             try {
-                build(job);
+                build(job, workspace);
             } finally {
                 queue.finished(job);
             }
@@ -146,10 +152,10 @@ public final class Indexer implements AutoCloseable {
     }
 
     /** An index is never needed, so a failure only costs speed; a plan that meets the same trouble reports it. */
-    private void build(Job job) {
+    private void build(Job job, Workspace workspace) {
         try {
             long bytes = Math.min(MOST_BUILD_BYTES, memoryBytes / mostBuilders());
-            indexes.build(job.section(), job.streams(), bytes, this::betweenSlices);
+            indexes.build(job.section(), job.streams(), workspace, bytes, this::betweenSlices);
         } catch (RuntimeException failure) {
             if (failure instanceof LedgerlineException refusal && refusal.code() == ErrorCode.BUSY) {
                 queue.allowRetry(job);
@@ -172,7 +178,7 @@ public final class Indexer implements AutoCloseable {
     public void close() {
         closed = true;
         queue.close();
-        while (queue.pendingRows() > 0) {
+        while (isBuilding()) {
             resources.platform().sleep(Duration.ofMillis(1));
         }
     }

@@ -1,8 +1,5 @@
 package dev.ledgerline.core.scan.index;
 
-import dev.ledgerline.core.memory.MemoryBudget;
-import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.scan.interval.FacetStreams;
 import dev.ledgerline.core.store.CacheFile;
 import dev.ledgerline.core.store.Resources;
@@ -38,37 +35,20 @@ public final class Indexes {
      *
      * @param betweenSlices called every few milliseconds; it may pause the build, or end it by throwing
      */
-    void build(Section section, FacetStreams streams, long mostBytes, Runnable betweenSlices) {
+    void build(Section section, FacetStreams streams, Workspace workspace, long mostBytes, Runnable betweenSlices) {
         if (!section.isWorthIndexing() || find(section, streams) != null) {
             return;
         }
         IndexKey key = IndexKey.of(section, streams);
-        long bytes = Math.min(mostBytes, IndexBuilder.wantedBytes(section, streams));
+        Workspace.Batch batch = workspace.batchFor(section, streams, mostBytes);
         CacheFile file = resources.disk().newCacheFile();
         boolean kept = false;
-        try (Reservation memory = reserveUpTo(bytes)) {
-            kept = new IndexBuilder(section, key, file, memory.bytes(), betweenSlices).build()
-                    && file.keepAs(key.fileName());
+        try {
+            kept = new IndexBuilder(section, key, file, batch, betweenSlices).build() && file.keepAs(key.fileName());
         } finally {
             if (!kept) {
                 file.delete();
             }
         }
-    }
-
-    /** Other work may hold the common memory for minutes, so a build makes do with what the plans' own share has. */
-    private Reservation reserveUpTo(long wantedBytes) {
-        MemoryBudget budget = resources.memory();
-        String what = "building a column index";
-        long leastBytes = Math.min(wantedBytes, budget.shareBytes(Use.PLAN) / 4);
-        for (long bytes = wantedBytes; bytes > leastBytes; bytes -= bytes / 4 + 1) {
-            Reservation granted = budget.tryReserve(Use.PLAN, what, bytes);
-            if (granted != null) {
-                return granted;
-            }
-        }
-        // The plans that hold the share may be the very ones that wait for this index.
-        Reservation least = budget.tryReserve(Use.PLAN, what, leastBytes);
-        return least != null ? least : budget.reserve(Use.MAINTENANCE, what, leastBytes);
     }
 }

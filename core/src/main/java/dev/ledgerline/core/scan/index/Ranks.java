@@ -28,9 +28,6 @@ final class Ranks {
     /** The sampled ends in the same order, if their abbreviations do not tell them apart; otherwise empty. */
     private final int[] tiedSample;
 
-    /** Spreads the ranks of a small sample over the whole curve. */
-    private final int scale;
-
     private final long[] lows = new long[STRIP];
     private final long[] highs = new long[STRIP];
     private final long[] wideHighs = new long[STRIP];
@@ -42,11 +39,15 @@ final class Ranks {
         int[] pilot = sorted(sample(leftOut, PILOT_SAMPLES));
         int outliers = pilot.length / 64;
         this.abbreviations = intervals.abbreviations(pilot[outliers], pilot[pilot.length - 1 - outliers]);
-        int[] ends = sample(leftOut, Math.min((1 << BITS) - 1, 1 + intervals.size() / INTERVALS_PER_SAMPLE));
+        int[] ends = sample(leftOut, samplesOf(intervals.size()));
         this.tiedSample = hasTies(pilot) ? sorted(ends) : new int[0];
         this.abbreviatedSample = tiedSample.length > 0 ? abbreviate(tiedSample) : distinct(abbreviate(ends));
         this.search = new GuidedSearch(abbreviatedSample);
-        this.scale = Integer.numberOfLeadingZeros(abbreviatedSample.length) - (Integer.SIZE - BITS);
+    }
+
+    /** No rank is higher. */
+    static int samplesOf(int intervals) {
+        return Math.min((1 << BITS) - 1, 1 + intervals / INTERVALS_PER_SAMPLE);
     }
 
     /** Evenly spaced ends, low and high in turn. */
@@ -104,10 +105,6 @@ final class Ranks {
         rankHighs(count, lowRanks, highRanks);
         if (tiedSample.length > 0) {
             breakTies(from, count, lowRanks, highRanks);
-        }
-        for (int i = 0; i < count; i++) {
-            lowRanks[i] <<= scale;
-            highRanks[i] <<= scale;
         }
     }
 

@@ -37,9 +37,10 @@ final class ByteIntervals extends Intervals {
     }
 
     @Override
-    public boolean hasRoomFor(Intervals more) {
-        return 2 * (size + more.size) < starts.length
-                && usedBytes() + ((ByteIntervals) more).usedBytes() <= data.length;
+    public boolean hasRoomFor(Intervals source, int from, int to) {
+        int[] itsStarts = ((ByteIntervals) source).starts;
+        return 2 * (size + to - from) < starts.length
+                && usedBytes() + itsStarts[2 * to] - itsStarts[2 * from] <= data.length;
     }
 
     @Override

@@ -22,8 +22,8 @@ public abstract sealed class Intervals permits LongIntervals, ByteIntervals {
     /** Makes room for as many of {@code count} intervals as fit {@code bytes} with some to spare, and says how many. */
     public abstract int allocate(int count, long bytes, int spareBytesEach);
 
-    /** Whether {@code more} can be added without growing. */
-    public abstract boolean hasRoomFor(Intervals more);
+    /** Whether the intervals {@code [from, to)} of {@code source} can be added without growing. */
+    public abstract boolean hasRoomFor(Intervals source, int from, int to);
 
     public abstract long retainedBytes();
 

@@ -26,8 +26,8 @@ final class LongIntervals extends Intervals {
     }
 
     @Override
-    public boolean hasRoomFor(Intervals more) {
-        return size + more.size <= lows.length;
+    public boolean hasRoomFor(Intervals source, int from, int to) {
+        return size + to - from <= lows.length;
     }
 
     @Override
