@@ -47,7 +47,7 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
     private static long wantedPartRows(List<MaskedRun> inputs, long liveRows, int workers) {
         long storedRows = inputs.stream().mapToLong(input -> input.run().rows()).sum();
         boolean isSparse = workers > 1 && storedRows > Math.max(Layout.PART_ROWS, SPARSE_ONE_IN * liveRows);
-        return isSparse ? Math.max(FEWEST_SPARSE_PART_ROWS, liveRows / (SPARSE_PARTS_PER_WORKER * workers)) : liveRows;
+        return isSparse ? Math.max(FEWEST_SPARSE_PART_ROWS, liveRows / workers / SPARSE_PARTS_PER_WORKER) : liveRows;
     }
 
     private static long allowance(long shareBytes) {

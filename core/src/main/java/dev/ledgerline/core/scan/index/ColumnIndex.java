@@ -1,6 +1,7 @@
 package dev.ledgerline.core.scan.index;
 
 import dev.ledgerline.core.scan.interval.PackedLongs;
+import dev.ledgerline.core.scan.interval.Stem;
 import dev.ledgerline.core.store.CacheFile;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnIndex {
     final IndexKey key;
     final CacheFile file;
+    final Stem stem;
     final int seal;
     final Page root;
 
-    private ColumnIndex(IndexKey key, CacheFile file) {
+    private ColumnIndex(IndexKey key, Stem stem, CacheFile file) {
         this.key = key;
         this.file = file;
+        this.stem = stem;
         this.seal = sealOf(key);
         this.root = new Page(key.streams().newIntervals());
     }
@@ -25,8 +28,8 @@ public final class ColumnIndex {
     }
 
     /** Null, with the file deleted, if it is cut short or damaged. */
-    static @Nullable ColumnIndex open(IndexKey key, CacheFile file) {
-        ColumnIndex index = new ColumnIndex(key, file);
+    static @Nullable ColumnIndex open(IndexKey key, Stem stem, CacheFile file) {
+        ColumnIndex index = new ColumnIndex(key, stem, file);
         if (index.readRoot()) {
             return index;
         }
@@ -50,6 +53,6 @@ public final class ColumnIndex {
     }
 
     long retainedBytes() {
-        return 128 + root.targets.length * (long) Long.BYTES + root.intervals.retainedBytes();
+        return 128 + stem.length() + root.targets.length * (long) Long.BYTES + root.intervals.retainedBytes();
     }
 }

@@ -5,6 +5,7 @@ import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.scan.interval.FacetReader;
 import dev.ledgerline.core.scan.interval.FacetStreams;
 import dev.ledgerline.core.scan.interval.Intervals;
+import dev.ledgerline.core.scan.interval.Stem;
 import dev.ledgerline.core.store.CacheFile;
 import java.util.BitSet;
 
@@ -17,6 +18,7 @@ final class IndexBuilder {
 
     private final Section section;
     private final FacetStreams streams;
+    private final Stem stem;
     private final TreeWriter tree;
     private final Runnable betweenSlices;
     private final FacetReader reader;
@@ -33,6 +35,7 @@ final class IndexBuilder {
     IndexBuilder(Section section, IndexKey key, CacheFile file, Workspace.Batch room, Runnable betweenSlices) {
         this.section = section;
         this.streams = key.streams();
+        this.stem = Stem.of(streams, section.run());
         this.tree = new TreeWriter(file, streams, ColumnIndex.sealOf(key));
         this.betweenSlices = betweenSlices;
         this.leaf = new Page(streams.newIntervals());
@@ -77,6 +80,7 @@ final class IndexBuilder {
         }
         int present = reader.keepPresent(streams, part, block, chosen, to - from);
         Intervals intervals = reader.read(streams, part, block);
+        stem.cutFrom(intervals);
         if (!batch.hasRoomFor(intervals, from, to) || batch.size() + to - from > curve.capacity()) {
             writeBatch();
         }

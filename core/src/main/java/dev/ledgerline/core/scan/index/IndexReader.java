@@ -30,7 +30,8 @@ public final class IndexReader {
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private long bufferStart;
 
-    public @Nullable Leaves findLeaves(ColumnIndex index, Sieve sieve) {
+    public @Nullable Leaves findLeaves(ColumnIndex index, Sieve ofWholeKeys) {
+        Sieve sieve = index.stem.cutFrom(ofWholeKeys);
         Leaves leaves = new Leaves(index);
         Page branch = pageFor(index.key.streams());
         int branches = sieve.select(index.root.intervals, passedBranches);

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.scan.index;
 
 import dev.ledgerline.core.scan.interval.FacetStreams;
+import dev.ledgerline.core.scan.interval.Stem;
 import dev.ledgerline.core.store.CacheFile;
 import dev.ledgerline.core.store.Resources;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ public final class Indexes {
             return index;
         }
         CacheFile file = resources.disk().findCacheFile(key.fileName());
-        index = file == null ? null : ColumnIndex.open(key, file);
+        index = file == null ? null : ColumnIndex.open(key, Stem.of(streams, section.run()), file);
         if (index != null) {
             resources.cache().put(key, index, index.retainedBytes());
         }

@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.ShortBytes;
 import dev.ledgerline.core.run.Vector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Intervals of byte keys, end after end in one array. Each end starts with a tag, which orders the open ones. */
 @SuppressWarnings("ByteBufferBackingArray") // Pages lie in buffers that were allocated whole.
@@ -209,6 +210,29 @@ final class ByteIntervals extends Intervals {
     @Override
     public int compareEnds(int end, int otherEnd) {
         return ShortBytes.compare(data, starts[end], length(end), data, starts[otherEnd], length(otherEnd));
+    }
+
+    /** What all ends that are not open start with, after their tag. */
+    byte[] sharedByAllKeys() {
+        int[] keys = IntStream.range(0, 2 * size)
+                .filter(end -> data[starts[end]] == KEY)
+                .toArray();
+        int shared =
+                Arrays.stream(keys).map(end -> sharedBytes(end, keys[0])).min().orElse(0);
+        return shared == 0 ? new byte[0] : Arrays.copyOfRange(data, starts[keys[0]] + 1, starts[keys[0]] + shared);
+    }
+
+    /** Drops this many bytes from the start of every key, and keeps the tags. */
+    void cutKeys(int bytes) {
+        int from = 0;
+        for (int end = 0; end < 2 * size; end++) {
+            int next = starts[end + 1];
+            int rest = Math.max(0, next - from - 1 - bytes);
+            data[starts[end]] = data[from];
+            System.arraycopy(data, next - rest, data, starts[end] + 1, rest);
+            starts[end + 1] = starts[end] + 1 + rest;
+            from = next;
+        }
     }
 
     int compare(int end, byte[] taggedKey) {

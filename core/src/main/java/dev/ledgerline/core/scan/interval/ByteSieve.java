@@ -1,6 +1,7 @@
 package dev.ledgerline.core.scan.interval;
 
 import dev.ledgerline.core.condition.Staircase;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,11 @@ final class ByteSieve implements Sieve {
     private final byte[][] untils;
     private final int first;
     private final int end;
+
+    /** A table's runs mostly have one stem, so a long list is shortened once. */
+    private volatile @Nullable Shortened shortened;
+
+    private record Shortened(Stem stem, ByteSieve sieve) {}
 
     private ByteSieve(byte[][] froms, byte[][] untils, int first, int end) {
         this.froms = froms;
@@ -37,6 +43,19 @@ final class ByteSieve implements Sieve {
         tagged[0] = ByteIntervals.KEY;
         System.arraycopy(key, 0, tagged, 1, key.length);
         return tagged;
+    }
+
+    ByteSieve without(Stem stem) {
+        Shortened last = shortened;
+        if (last == null || !last.stem.sameAs(stem)) {
+            last = new Shortened(stem, new ByteSieve(cut(froms, stem), cut(untils, stem), 0, steps()));
+            shortened = last;
+        }
+        return last.sieve;
+    }
+
+    private byte[][] cut(byte[][] keys, Stem stem) {
+        return Arrays.stream(keys, first, end).map(stem::cutFrom).toArray(byte[][]::new);
     }
 
     @Override
