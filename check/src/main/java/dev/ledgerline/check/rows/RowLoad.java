@@ -56,13 +56,13 @@ public final class RowLoad {
             try {
                 watching.add(200, watcher::follow);
                 watching.add(100, watcher::survey);
+                watching.add(0, this::abandonOrphans);
                 working.add(200, this::append);
                 working.add(1_500, this::mergeOrDelete);
                 working.add(1_500, this::mergeOrDelete);
                 working.add(2_000, this::optimize);
                 working.add(2_000, () -> table.runAtRisk(RowWork.of(Verb.VACUUM, List.of()), random));
                 working.add(500, this::query);
-                working.add(0, this::abandonOrphans);
                 trouble.lastFor(duration);
             } finally {
                 working.stop();
