@@ -56,7 +56,7 @@ final class LocalCommand implements Callable<Integer> {
             for (String url : target.coordinators()) {
                 sampling.add(250, new ReportedUsage(url, target.tokens().read(), recorder)::sample);
             }
-            Saboteur saboteur = new Saboteur(cluster, TABLE, recorder, new Random(load.seed()));
+            Saboteur saboteur = new Saboteur(cluster, TABLE, load.timeToCompact(), recorder, new Random(load.seed()));
             RowLoad rows = new RowLoad(cluster, recorder, new Random(load.seed()));
             try {
                 new Load(load, target, recorder).run(rows.during(saboteur, load.retention()));

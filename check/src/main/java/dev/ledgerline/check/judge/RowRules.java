@@ -20,11 +20,13 @@ import java.util.stream.Collectors;
 
 /** The promises about real rows. Each version names the command that made it, so the log gives the order to replay in. */
 final class RowRules {
-    private static final int NOT_FOUND = 3;
     private static final int EXAMPLES = 5;
 
     /** The exit statuses for a conflict and for "try again later". */
     private static final Set<Integer> WROTE_NOTHING = Set.of(4, 5);
+
+    /** The exit statuses of a command whose merge was abandoned under it. */
+    private static final Set<Integer> MERGE_IS_GONE = Set.of(2, 3);
 
     private static final int OUTCOME_UNKNOWN = 6;
 
@@ -149,8 +151,8 @@ final class RowRules {
         }
         RowWork work = command.work();
         long oldestRead = work.version() == Question.NONE ? knownBefore(command.start()) : work.version();
-        boolean abandoned = status == NOT_FOUND
-                && (work.verb() == Verb.MERGE || work.verb() == Verb.DELETE)
+        boolean abandoned = MERGE_IS_GONE.contains(status)
+                && command.said().contains("merge")
                 && command.end() - command.start() >= Command.ABANDONED_AFTER.toMillis() * 1000;
         return abandoned || mayHaveExpiredItsPast(oldestRead + 1, command.end());
     }

@@ -116,13 +116,13 @@ public final class Load {
     private void addUpkeep(Crowd crowd) {
         crowd.add(1_000, operator::pack);
         crowd.add(15_000, operator::bulkLoad);
-        crowd.add(5_000, operator::checkpoint);
+        crowd.add(5_000, () -> operator.checkpoint(random.nextBoolean()));
         crowd.add(5_000, operator::vacuum);
         crowd.add(30_000, operator::verify);
     }
 
     private void readBack() throws InterruptedException {
-        operator.checkpoint();
+        operator.checkpoint(true);
         operator.vacuum();
         operator.verify();
         for (int number = 0; number < coordinators; number++) {

@@ -29,6 +29,11 @@ public final class LoadOptions {
         return Duration.ofSeconds(retentionSeconds);
     }
 
+    /** A generous guess at the seconds that compacting and indexing the table take, beyond those between two faults. */
+    public Duration timeToCompact() {
+        return Duration.ofSeconds(files / 200_000);
+    }
+
     public long seed() {
         return seed;
     }

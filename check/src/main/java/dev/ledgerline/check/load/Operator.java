@@ -42,8 +42,8 @@ record Operator(Table table, Random random, int bulkFiles) {
                 true));
     }
 
-    void checkpoint() throws InterruptedException {
-        upkeep(Kind.CHECKPOINT, "/checkpoints?full=" + random.nextBoolean());
+    void checkpoint(boolean full) throws InterruptedException {
+        upkeep(Kind.CHECKPOINT, "/checkpoints?full=" + full);
     }
 
     void verify() throws InterruptedException {

@@ -9,8 +9,15 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Random;
 
-/** Does one harm after another, mostly to the sequencer, and at the end kills and wipes every coordinator at once. */
-public record Saboteur(LocalCluster cluster, String table, Recorder recorder, Random random) implements Load.Trouble {
+/**
+ * Does one harm after another, mostly to the sequencer, and at the end kills and wipes every coordinator at once.
+ *
+ * @param lull a rest now and then, without which no sequencer would last long enough to finish a large compaction
+ */
+public record Saboteur(LocalCluster cluster, String table, Duration lull, Recorder recorder, Random random)
+        implements Load.Trouble {
+    private static final int ROUNDS_BETWEEN_LULLS = 3;
+
     private enum Harm {
         KILL,
         PAUSE,
@@ -30,6 +37,9 @@ public record Saboteur(LocalCluster cluster, String table, Recorder recorder, Ra
         try {
             long deadline = System.nanoTime() + duration.toNanos();
             for (int round = 0; System.nanoTime() < deadline; round++) {
+                if (round % ROUNDS_BETWEEN_LULLS == 0) {
+                    Thread.sleep(lull.toMillis());
+                }
                 harmCoordinator(round);
                 if (!cluster.cuts().isEmpty()) {
                     cutOff(cluster.cuts().get(round % cluster.cuts().size()));
