@@ -39,6 +39,9 @@ public final class ParquetOutput {
                     .withExtraMetaData(metadata)
                     .withRowGroupSize(rowGroupBytes)
                     .withCompressionCodec(CompressionCodecName.ZSTD)
+                    // Paths and statistics never repeat, so a dictionary and a higher level only cost time.
+                    .config("parquet.compression.codec.zstd.level", "1")
+                    .withDictionaryEncoding(false)
                     .build()) {
                 rows.accept(row -> append(writer, row));
             }
