@@ -9,6 +9,9 @@ import static dev.ledgerline.core.run.Checks.check;
 final class ByteSource {
     static final int SLACK_BYTES = Long.BYTES;
 
+    /** In a varint, set in every byte but the last. */
+    static final long HIGH_BITS = 0x8080808080808080L;
+
     byte[] bytes = {};
     int position;
     int limit;
@@ -44,12 +47,17 @@ final class ByteSource {
     /** Up to eight bytes are decoded without a branch, since the lengths of sizes and times are unpredictable. */
     long readVarint() {
         long word = LittleEndian.getLong(bytes, position);
-        long stops = ~word & 0x8080808080808080L;
+        long stops = ~word & HIGH_BITS;
         if (stops == 0) {
             return readLongVarint();
         }
         skip((Long.numberOfTrailingZeros(stops) + 1) >>> 3);
-        word &= stops ^ (stops - 1);
+        return varintIn(word, stops);
+    }
+
+    /** The varint that begins a word, given the word's {@link #HIGH_BITS} that are clear. */
+    static long varintIn(long bytes, long stops) {
+        long word = bytes & (stops ^ (stops - 1));
         word = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
         word = (word & 0x00003FFF00003FFFL) | (word & 0x3FFF00003FFF0000L) >>> 2;
         return (word & 0x000000000FFFFFFFL) | (word & 0x0FFFFFFF00000000L) >>> 4;

@@ -6,13 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Steps through a run's entries without allocating. What it returns is valid until it moves. Not thread-safe. */
 public final class EntryCursor {
+    /** Stays in a core's own cache between being read and being decoded. */
+    private static final int LONGEST_READ_BYTES = 60 << 10;
+
     private Run run;
-    private @Nullable PeekableIntIterator chosenRows;
+    private @Nullable ChosenRows chosenRows;
     private final SectionReader sections;
     private final ByteSink pathBefore = new ByteSink(0);
 
@@ -31,7 +33,7 @@ public final class EntryCursor {
 
     private record OpenPart(Part part, PageIndex pages) {}
 
-    EntryCursor(Run run, @Nullable PeekableIntIterator chosenRows, int readAheadBytes) {
+    EntryCursor(Run run, @Nullable ChosenRows chosenRows, int readAheadBytes) {
         this.run = run;
         this.chosenRows = chosenRows;
         this.sections = new SectionReader(readAheadBytes);
@@ -40,7 +42,7 @@ public final class EntryCursor {
     /** Starts over on these rows of any run, as {@link Run#entries(RoaringBitmap)} would, but keeps its buffers. */
     public EntryCursor restart(Run other, RoaringBitmap rows) {
         run = other;
-        chosenRows = rows.getIntIterator();
+        chosenRows = chosenRows == null ? new ChosenRows(rows) : chosenRows.restart(rows);
         open = null;
         row = -1;
         pageEndRow = 0;
@@ -49,10 +51,11 @@ public final class EntryCursor {
 
     /** Moves to the next row, if there is one. */
     public boolean advance() {
-        if (chosenRows == null ? row + 1 == run.rows() : !chosenRows.hasNext()) {
+        int target = chosenRows != null ? chosenRows.take() : row + 1 < run.rows() ? row + 1 : ChosenRows.NONE;
+        if (target == ChosenRows.NONE) {
             return false;
         }
-        moveTo(chosenRows == null ? row + 1 : chosenRows.next());
+        moveTo(target);
         return true;
     }
 
@@ -60,7 +63,7 @@ public final class EntryCursor {
     public void seek(int target) {
         moveTo(target);
         if (chosenRows != null) {
-            chosenRows.advanceIfNeeded(target + 1);
+            chosenRows.passThrough(target);
         }
     }
 
@@ -144,9 +147,7 @@ public final class EntryCursor {
             if (target < row || target >= pageEndRow) {
                 enterPageOf(target);
             }
-            while (row < target) {
-                decodeRow();
-            }
+            decodeThrough(target);
         } catch (MalformedException e) {
             pageEndRow = 0;
             throw part().object.corrupt(e);
@@ -158,7 +159,7 @@ public final class EntryCursor {
         pathBefore.size = 0;
         pathBefore.write(path, 0, target > row && pageEndRow > 0 ? pathLength : 0);
         openPageOf(target);
-        decodeRow();
+        decodeAnyRow();
         check(comparePath(pathBefore.bytes, 0, pathBefore.size) > 0, "pages are out of order");
     }
 
@@ -174,6 +175,10 @@ public final class EntryCursor {
         Part part = current.part();
         PageIndex pages = current.pages();
         int number = (target - part.firstRow()) / Layout.PAGE_ROWS;
+        if (chosenRows != null && !sections.holds(part.object, pages.offset(number), pages.length(number))) {
+            int last = lastPageToRead(current, number, chosenRows);
+            sections.fill(part.object, pages.offset(number), pages.bytesThrough(number, last));
+        }
         page = sections.open(part.object, pages.offset(number), pages.length(number), pages.bytesAfter(number));
         row = part.firstRow() + number * Layout.PAGE_ROWS - 1;
         pageEndRow = part.firstRow() + Math.min(part.rows(), (number + 1) * Layout.PAGE_ROWS);
@@ -181,7 +186,71 @@ public final class EntryCursor {
         modificationTime = 0;
     }
 
-    private void decodeRow() {
+    /** One read goes on through the segment for as long as wanted pages follow at short distances. */
+    private static int lastPageToRead(OpenPart open, int first, ChosenRows rows) {
+        Part part = open.part();
+        int pageBytes = Math.max(1, open.pages().length(first));
+        int stride = 1 + SectionReader.SHORT_STEP_BYTES / pageBytes;
+        int furthest = Math.min(first + LONGEST_READ_BYTES / pageBytes - 1, first | (Layout.SEGMENT_PAGES - 1));
+        int last = first;
+        while (last < furthest) {
+            int endRow = Math.min(part.rows(), (Math.min(furthest, last + stride) + 1) * Layout.PAGE_ROWS);
+            int wanted = (rows.lastBelow(part.firstRow() + endRow) - part.firstRow()) / Layout.PAGE_ROWS;
+            if (wanted <= last || open.pages().bytesThrough(first, wanted) > 2 * LONGEST_READ_BYTES) {
+                break;
+            }
+            last = wanted;
+        }
+        return last;
+    }
+
+    private void decodeThrough(int target) {
+        while (row < target) {
+            if (!decodeUsualRow()) {
+                decodeAnyRow();
+            }
+        }
+    }
+
+    private boolean decodeUsualRow() {
+        byte[] bytes = page.bytes;
+        int at = page.position;
+        int head = LittleEndian.getInt(bytes, at);
+        int prefix = head & 0xFF;
+        int middle = head >>> 16 & 0xFF;
+        int numbersAt = at + 3 + middle;
+        if ((head & 0x808080) != 0 || prefix + middle + (head >>> 8 & 0xFF) != pathLength || numbersAt >= page.limit) {
+            return false;
+        }
+        long first = LittleEndian.getLong(bytes, numbersAt);
+        long sizeStops = ~first & ByteSource.HIGH_BITS;
+        int timeAt = numbersAt + (Long.numberOfTrailingZeros(sizeStops) >>> 3) + 1;
+        if (sizeStops == 0 || timeAt >= page.limit) {
+            return false;
+        }
+        long second = LittleEndian.getLong(bytes, timeAt);
+        long timeStops = ~second & ByteSource.HIGH_BITS;
+        int timeBits = Long.numberOfTrailingZeros(timeStops) + 1;
+        int end = timeAt + (timeBits >>> 3) + 1;
+        int flags = (byte) (second >>> timeBits);
+        if (timeBits >= Long.SIZE
+                || flags < 0
+                || end > page.limit
+                || middle == 0
+                || (head >>> 24) <= (path[prefix] & 0xFF)) {
+            return false;
+        }
+        System.arraycopy(bytes, at + 3, path, prefix, middle);
+        size = ByteSource.varintIn(first, sizeStops);
+        long time = ByteSource.varintIn(second, timeStops);
+        modificationTime += time >>> 1 ^ -(time & 1);
+        partitionAndFlags = flags;
+        page.position = end;
+        row++;
+        return true;
+    }
+
+    private void decodeAnyRow() {
         decodePath();
         size = page.readVarint();
         modificationTime += page.readZigzag();

@@ -40,6 +40,11 @@ final class PageIndex implements Retained {
         return ends[Math.min(pages - 1, page | (Layout.SEGMENT_PAGES - 1))] - ends[page];
     }
 
+    /** The bytes from the start of one page to the end of another in the same segment. */
+    int bytesThrough(int first, int last) {
+        return ends[last] - start(first);
+    }
+
     private int start(int page) {
         return startsSegment(page) ? 0 : ends[page - 1];
     }

@@ -95,7 +95,7 @@ public final class Prefetch {
             int segment = first / Layout.SEGMENT_PAGES;
             int endRow = part.segmentFirstRow(segment) + part.segmentRows(segment);
             int last = ((int) rows.previousValue(endRow - 1) - part.firstRow()) / Layout.PAGE_ROWS;
-            out.accept(pages.offset(first), pages.offset(last) + pages.length(last) - pages.offset(first));
+            out.accept(pages.offset(first), pages.bytesThrough(first, last));
             row = rows.nextValue(endRow);
         }
     }

@@ -103,7 +103,7 @@ public final class Run {
 
     /** A cursor over just these rows, which must not change while it is in use. */
     public EntryCursor entries(RoaringBitmap rows) {
-        return new EntryCursor(this, rows.getIntIterator(), READ_AHEAD_BYTES);
+        return new EntryCursor(this, new ChosenRows(rows), READ_AHEAD_BYTES);
     }
 
     EntryCursor entries(int readAheadBytes) {

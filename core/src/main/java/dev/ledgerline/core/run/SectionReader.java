@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SectionReader {
     /** Copying a gap of this size costs about as much as another read. */
-    private static final int SHORT_STEP_BYTES = 8 << 10;
+    static final int SHORT_STEP_BYTES = 8 << 10;
 
     private final int mostReadAheadBytes;
     private final ByteSink buffer = new ByteSink(0);
@@ -39,13 +39,11 @@ final class SectionReader {
     }
 
     private ByteSource open(RunObject object, long offset, int length, int bytesAfter, int salt) {
-        if (offset < 0 || length < Layout.CHECKSUM_BYTES || length > Layout.MAX_SECTION_BYTES) {
-            throw object.corrupt("a section has an impossible place");
-        }
-        boolean isAhead = object == windowObject && offset >= windowOffset;
-        long gap = offset - windowOffset - window.remaining();
-        if (!isAhead || gap > -length) {
-            boolean isShortStep = isAhead && gap <= SHORT_STEP_BYTES;
+        checkPlace(object, offset, length);
+        if (!holds(object, offset, length)) {
+            boolean isShortStep = object == windowObject
+                    && offset >= windowOffset
+                    && offset - windowOffset - window.remaining() <= SHORT_STEP_BYTES;
             readAheadBytes = isShortStep ? Math.min(mostReadAheadBytes, 2 * readAheadBytes + length) : 0;
             fill(object, offset, length + Math.max(0, Math.min(readAheadBytes, bytesAfter)));
         }
@@ -61,11 +59,24 @@ final class SectionReader {
         return section;
     }
 
-    private void fill(RunObject object, long offset, int length) {
+    /** Whether a section can be opened without a read. */
+    boolean holds(RunObject object, long offset, int length) {
+        return object == windowObject && offset >= windowOffset && offset - windowOffset <= window.remaining() - length;
+    }
+
+    /** Reads a range, for a caller who knows that it will open sections in it. */
+    void fill(RunObject object, long offset, int length) {
+        checkPlace(object, offset, length);
         windowObject = null;
         object.read(offset, length, buffer, window);
         windowObject = object;
         windowOffset = offset;
+    }
+
+    private static void checkPlace(RunObject object, long offset, int length) {
+        if (offset < 0 || length < Layout.CHECKSUM_BYTES || length > Layout.MAX_SECTION_BYTES) {
+            throw object.corrupt("a section has an impossible place");
+        }
     }
 
     private boolean select(long offset, int length, int salt) {
