@@ -10,7 +10,7 @@ final class ByteSource {
     static final int SLACK_BYTES = Long.BYTES;
 
     /** In a varint, set in every byte but the last. */
-    static final long HIGH_BITS = 0x8080808080808080L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
 
     byte[] bytes = {};
     int position;
@@ -47,16 +47,22 @@ final class ByteSource {
     /** Up to eight bytes are decoded without a branch, since the lengths of sizes and times are unpredictable. */
     long readVarint() {
         long word = LittleEndian.getLong(bytes, position);
-        long stops = ~word & HIGH_BITS;
-        if (stops == 0) {
+        int length = varintLength(word);
+        if (length > Long.BYTES) {
             return readLongVarint();
         }
-        skip((Long.numberOfTrailingZeros(stops) + 1) >>> 3);
-        return varintIn(word, stops);
+        skip(length);
+        return varintIn(word);
     }
 
-    /** The varint that begins a word, given the word's {@link #HIGH_BITS} that are clear. */
-    static long varintIn(long bytes, long stops) {
+    /** The bytes of the varint that begins a word, or 9 if it goes on past it. */
+    static int varintLength(long word) {
+        return (Long.numberOfTrailingZeros(~word & HIGH_BITS) >>> 3) + 1;
+    }
+
+    /** The varint that begins a word and ends in it. */
+    static long varintIn(long bytes) {
+        long stops = ~bytes & HIGH_BITS;
         long word = bytes & (stops ^ (stops - 1));
         word = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
         word = (word & 0x00003FFF00003FFFL) | (word & 0x3FFF00003FFF0000L) >>> 2;
@@ -76,7 +82,10 @@ final class ByteSource {
     }
 
     long readZigzag() {
-        long value = readVarint();
+        return fromZigzag(readVarint());
+    }
+
+    static long fromZigzag(long value) {
         return value >>> 1 ^ -(value & 1);
     }
 

@@ -206,48 +206,70 @@ public final class EntryCursor {
 
     private void decodeThrough(int target) {
         while (row < target) {
-            if (!decodeUsualRow()) {
+            int before = row;
+            decodeUsualRows(target);
+            if (row == before) {
                 decodeAnyRow();
             }
         }
     }
 
-    private boolean decodeUsualRow() {
+    /**
+     * The hot loop of every plan. It goes on while paths keep their length and differ in about the same place, as
+     * those with a UUID do, and leaves any other row, and any fault, to {@link #decodeAnyRow}. The next row takes over
+     * at most a word from each end of what is new in such a path, so only the last one is copied in full.
+     */
+    private void decodeUsualRows(int target) {
         byte[] bytes = page.bytes;
+        byte[] text = path;
+        int limit = page.limit;
         int at = page.position;
-        int head = LittleEndian.getInt(bytes, at);
-        int prefix = head & 0xFF;
-        int middle = head >>> 16 & 0xFF;
-        int numbersAt = at + 3 + middle;
-        if ((head & 0x808080) != 0 || prefix + middle + (head >>> 8 & 0xFF) != pathLength || numbersAt >= page.limit) {
-            return false;
+        int rowsLeft = target - row;
+        int newAt = 0;
+        int newStart = pathLength;
+        int newEnd = 0;
+        long sizeBytes = 0;
+        int flags = 0;
+        long time = modificationTime;
+        for (; rowsLeft > 0; rowsLeft--) {
+            int counts = LittleEndian.getInt(bytes, at);
+            int start = counts & 0xFF;
+            int end = start + (counts >>> 16 & 0xFF);
+            int sizeAt = at + 3 + (counts >>> 16 & 0xFF);
+            boolean fits = (counts & 0x808080) == 0 && end + (counts >>> 8 & 0xFF) == pathLength && sizeAt < limit;
+            boolean covers = end - start >= Long.BYTES && start < newStart + Long.BYTES && end >= newEnd - Long.BYTES;
+            if (!fits || !covers || counts >>> 24 <= (text[start] & 0xFF)) {
+                break;
+            }
+            long sizeWord = LittleEndian.getLong(bytes, sizeAt);
+            int timeAt = sizeAt + ByteSource.varintLength(sizeWord);
+            if (timeAt > sizeAt + Long.BYTES || timeAt >= limit) {
+                break;
+            }
+            long timeWord = LittleEndian.getLong(bytes, timeAt);
+            int timeLength = ByteSource.varintLength(timeWord);
+            int flagsByte = (byte) (timeWord >>> (timeLength * Byte.SIZE));
+            if (timeLength >= Long.BYTES || flagsByte < 0 || timeAt + timeLength >= limit) {
+                break;
+            }
+            newAt = at + 3;
+            newStart = start;
+            newEnd = end;
+            LittleEndian.putLong(text, end - Long.BYTES, LittleEndian.getLong(bytes, sizeAt - Long.BYTES));
+            LittleEndian.putLong(text, start, LittleEndian.getLong(bytes, newAt));
+            sizeBytes = sizeWord;
+            time += ByteSource.fromZigzag(ByteSource.varintIn(timeWord));
+            flags = flagsByte;
+            at = timeAt + timeLength + 1;
         }
-        long first = LittleEndian.getLong(bytes, numbersAt);
-        long sizeStops = ~first & ByteSource.HIGH_BITS;
-        int timeAt = numbersAt + (Long.numberOfTrailingZeros(sizeStops) >>> 3) + 1;
-        if (sizeStops == 0 || timeAt >= page.limit) {
-            return false;
+        if (newEnd > 0) {
+            System.arraycopy(bytes, newAt, text, newStart, newEnd - newStart);
+            size = ByteSource.varintIn(sizeBytes);
+            modificationTime = time;
+            partitionAndFlags = flags;
+            page.position = at;
+            row = target - rowsLeft;
         }
-        long second = LittleEndian.getLong(bytes, timeAt);
-        long timeStops = ~second & ByteSource.HIGH_BITS;
-        int timeBits = Long.numberOfTrailingZeros(timeStops) + 1;
-        int end = timeAt + (timeBits >>> 3) + 1;
-        int flags = (byte) (second >>> timeBits);
-        if (timeBits >= Long.SIZE
-                || flags < 0
-                || end > page.limit
-                || middle == 0
-                || (head >>> 24) <= (path[prefix] & 0xFF)) {
-            return false;
-        }
-        System.arraycopy(bytes, at + 3, path, prefix, middle);
-        size = ByteSource.varintIn(first, sizeStops);
-        long time = ByteSource.varintIn(second, timeStops);
-        modificationTime += time >>> 1 ^ -(time & 1);
-        partitionAndFlags = flags;
-        page.position = end;
-        row++;
-        return true;
     }
 
     private void decodeAnyRow() {
