@@ -8,50 +8,81 @@ import dev.ledgerline.core.run.BytesVector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code partitionValues} map of a batch, from the JSON text that runs keep. For one thread. */
 final class ArrowPartitions {
     private static final int MOST_REMEMBERED = 256;
 
+    /** A power of two. */
+    private static final int RECENT_IDS = 64;
+
     private final List<String> columns;
     private final byte[][] names;
-    private final ArrowText keys = new ArrowText();
     private final ArrowText values = new ArrowText();
     private final Map<ByteBuffer, byte[][]> parsed = new HashMap<>();
+
+    // Every row has the same keys, so these are written once, and each batch takes as much as it needs.
+    private final ArrowText keys = new ArrowText();
     private ByteBuffer offsets = ArrowFrames.allocate(0);
-    private byte[] lastText = {};
-    private byte[][] lastValues;
+
+    // The values of some ids in one dictionary, each at its id's lowest bits.
+    private @Nullable BytesVector dictionary;
+    private final int[] recentIds = new int[RECENT_IDS];
+    private final byte[][][] recentValues = new byte[RECENT_IDS][][];
+
     private int rows;
 
     ArrowPartitions(List<String> columns) {
         this.columns = columns;
         this.names = columns.stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
-        this.lastValues = new byte[names.length][];
     }
 
-    void start(int capacity) {
-        offsets = ArrowFrames.reuse(offsets, (capacity + 1) * Integer.BYTES).putInt(0);
+    /** Exactly {@code count} rows must be added. */
+    void start(int count) {
+        if (offsets.capacity() <= count * Integer.BYTES) {
+            writeKeys(count + count / 8);
+        }
+        values.start(count * names.length);
+        rows = count;
+    }
+
+    private void writeKeys(int capacity) {
+        offsets = ArrowFrames.allocate((capacity + 1) * Integer.BYTES).putInt(0);
         keys.start(capacity * names.length);
-        values.start(capacity * names.length);
-        rows = 0;
+        for (int row = 1; row <= capacity; row++) {
+            offsets.putInt(row * names.length);
+            for (byte[] name : names) {
+                keys.add(name);
+            }
+        }
     }
 
-    void add(BytesVector texts, int index) {
-        if (texts.compare(index, lastText, 0, lastText.length) != 0) {
-            if (parsed.size() == MOST_REMEMBERED) {
-                parsed.clear();
-            }
-            lastText = texts.get(index);
-            lastValues = parsed.computeIfAbsent(ByteBuffer.wrap(lastText), text -> parse(lastText));
+    void add(BytesVector texts, int id) {
+        int slot = id & (RECENT_IDS - 1);
+        if (texts != dictionary || recentIds[slot] != id) {
+            remember(texts, id, slot);
         }
-        for (int i = 0; i < names.length; i++) {
-            keys.add(names[i]);
-            values.add(lastValues[i]);
+        for (byte[] value : recentValues[slot]) {
+            values.add(value);
         }
-        offsets.putInt(++rows * names.length);
+    }
+
+    private void remember(BytesVector texts, int id, int slot) {
+        if (texts != dictionary) {
+            dictionary = texts;
+            Arrays.fill(recentIds, -1);
+        }
+        if (parsed.size() == MOST_REMEMBERED) {
+            parsed.clear();
+        }
+        byte[] text = texts.get(id);
+        recentValues[slot] = parsed.computeIfAbsent(ByteBuffer.wrap(text), unused -> parse(text));
+        recentIds[slot] = id;
     }
 
     private byte[][] parse(byte[] text) {
@@ -70,9 +101,9 @@ final class ArrowPartitions {
     }
 
     void addTo(ArrowFrames frames) {
-        frames.addArray(rows, 0, ArrowText.NO_NULLS, offsets.flip());
+        frames.addArray(rows, 0, ArrowText.NO_NULLS, offsets.slice(0, (rows + 1) * Integer.BYTES));
         frames.addArray(rows * names.length, 0, ArrowText.NO_NULLS);
-        keys.addTo(frames);
+        keys.addFirstTo(rows * names.length, frames);
         values.addTo(frames);
     }
 }

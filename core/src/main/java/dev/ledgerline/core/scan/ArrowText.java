@@ -12,11 +12,14 @@ final class ArrowText {
 
     private final JsonBuffer bytes = new JsonBuffer(1024);
     private final BitSet nulls = new BitSet();
-    private ByteBuffer offsets = ArrowFrames.allocate(0);
+    private int[] offsets = {};
+    private ByteBuffer stored = ArrowFrames.allocate(0);
     private int count;
 
     void start(int capacity) {
-        offsets = ArrowFrames.reuse(offsets, (capacity + 1) * Integer.BYTES).putInt(0);
+        if (offsets.length <= capacity) {
+            offsets = new int[capacity + capacity / 8 + 1];
+        }
         bytes.clear();
         nulls.clear();
         count = 0;
@@ -38,13 +41,23 @@ final class ArrowText {
         if (!present) {
             nulls.set(count);
         }
-        offsets.putInt(bytes.size());
-        count++;
+        offsets[++count] = bytes.size();
     }
 
     void addTo(ArrowFrames frames) {
         frames.addArray(
-                count, nulls.cardinality(), nulls.isEmpty() ? NO_NULLS : validity(), offsets.flip(), bytes.view());
+                count, nulls.cardinality(), nulls.isEmpty() ? NO_NULLS : validity(), offsetBytes(count), bytes.view());
+    }
+
+    /** For an array without nulls. */
+    void addFirstTo(int values, ArrowFrames frames) {
+        frames.addArray(values, 0, NO_NULLS, offsetBytes(values), bytes.view().limit(offsets[values]));
+    }
+
+    private ByteBuffer offsetBytes(int values) {
+        stored = ArrowFrames.reuse(stored, (values + 1) * Integer.BYTES);
+        stored.asIntBuffer().put(offsets, 0, values + 1);
+        return stored.limit((values + 1) * Integer.BYTES);
     }
 
     private ByteBuffer validity() {
