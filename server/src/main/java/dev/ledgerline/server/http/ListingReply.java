@@ -5,6 +5,7 @@ import dev.ledgerline.server.admission.Lane;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class ListingReply {
     /** Leaves room for the end line, so that a short plan is one write. */
     private static final int SLACK_BYTES = 128;
+
+    /** A few milliseconds' worth, after which other requests get the thread. */
+    private static final int PIECES_PER_TURN = 32;
 
     private final Exchange exchange;
     private final String contentType;
@@ -113,19 +117,35 @@ public final class ListingReply {
         });
     }
 
+    /** Stays on this thread while the socket takes each piece at once, since waking another takes as long as a piece. */
     private void sendNext(Listing.Source source) {
-        ByteBuffer piece;
+        for (int turn = 0; turn < PIECES_PER_TURN; turn++) {
+            ByteBuffer piece = pull(source);
+            if (piece == null) {
+                reset();
+                exchange.write(List.of(), true, exchange::end);
+                return;
+            }
+            // Of the write's end and this thread's return from it, whichever is second goes on.
+            AtomicBoolean oneIsDone = new AtomicBoolean();
+            exchange.write(List.of(piece), false, () -> {
+                if (oneIsDone.getAndSet(true)) {
+                    exchange.resume(() -> sendNext(source));
+                }
+            });
+            if (!oneIsDone.getAndSet(true)) {
+                return;
+            }
+        }
+        exchange.resume(() -> sendNext(source));
+    }
+
+    private static @Nullable ByteBuffer pull(Listing.Source source) {
         try {
-            piece = source.next();
+            return source.next();
         } catch (RuntimeException e) {
             source.failedMidway(e);
             throw e;
-        }
-        if (piece == null) {
-            reset();
-            exchange.write(List.of(), true, exchange::end);
-        } else {
-            exchange.write(List.of(piece), false, () -> exchange.resume(() -> sendNext(source)));
         }
     }
 
