@@ -1,13 +1,11 @@
 package dev.ledgerline.core.run;
 
-import static dev.ledgerline.core.run.Checks.check;
-
 /** Sequences of numbers, each stored as {@code (value - base) / step} in as few bits as the largest needs. */
 final class BitPacking {
     /** A wider value could straddle nine bytes, so it takes a whole word and one load always suffices. */
-    private static final int WIDEST_PACKED = 56;
+    static final int WIDEST_PACKED = 56;
 
-    private static final int HAS_STEP = 0x80;
+    static final int HAS_STEP = 0x80;
 
     private BitPacking() {}
 
@@ -76,21 +74,10 @@ final class BitPacking {
 
     /** Passes a sequence of {@code count} values, and puts those in {@code [from, to)} at the front of {@code into}. */
     static void read(ByteSource in, int count, int from, int to, long[] into) {
-        int header = in.readByte();
-        int width = header & ~HAS_STEP;
-        check(width <= WIDEST_PACKED || width == Long.SIZE, "numbers have an impossible width");
-        long base = in.readZigzag();
-        long step = header == width ? 1 : in.readVarint();
-        int start = in.skip(packedBytes(count, width));
-        byte[] bytes = in.bytes;
-        long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
-        int bit = from * width;
-        for (int i = 0; i < to - from; i++, bit += width) {
-            into[i] = base + step * (LittleEndian.getLong(bytes, start + (bit >>> 3)) >>> (bit & 7) & mask);
-        }
+        PackedNumbers.readFrom(in, count).unpack(from, to, into);
     }
 
-    private static long packedBytes(int count, int width) {
+    static long packedBytes(int count, int width) {
         return ((long) count * width + 7) >>> 3;
     }
 }

@@ -1,8 +1,11 @@
 package dev.ledgerline.core.run;
 
+import org.jspecify.annotations.Nullable;
+
 /** Decodes statistics. It holds only buffers, so one serves any number of runs. Not thread-safe. */
 public final class BlockReader {
     private final SectionReader sections = new SectionReader(0);
+    private final SectionReader highSections = new SectionReader(0);
     private final VectorDecoder decoder = new VectorDecoder();
     private final Vector[] scratch = Kind.newVectors();
     private int[] targetRows = {};
@@ -31,6 +34,25 @@ public final class BlockReader {
         }
     }
 
+    /**
+     * False only if no row of the block has {@code low <= ceiling} and {@code high >= floor}, and none lacks either
+     * value. Both streams are of {@link Kind#LONG}. Several times faster than reading them.
+     */
+    public boolean mayOverlap(Part part, StreamId low, StreamId high, int block, long floor, long ceiling) {
+        int rows = part.blockRows(block);
+        try {
+            PackedNumbers lows = allPresent(part.openBlock(low, block, sections), rows);
+            PackedNumbers highs = lows == null ? null : allPresent(part.openBlock(high, block, highSections), rows);
+            return lows == null || highs == null || PackedNumbers.mayOverlap(lows, highs, rows, floor, ceiling);
+        } catch (MalformedException e) {
+            throw part.object.corrupt(e);
+        }
+    }
+
+    private static @Nullable PackedNumbers allPresent(@Nullable ByteSource in, int rows) {
+        return in == null || in.readByte() != VectorEncoder.ALL_PRESENT ? null : PackedNumbers.readFrom(in, rows);
+    }
+
     /** Appends the ascending {@code rows[from, to)} of a run to a batch, with all their statistics. */
     public void readRows(Run run, int[] rows, int from, int to, RowBatch into) {
         if (targetRows.length < to) {
@@ -42,6 +64,10 @@ public final class BlockReader {
             targetRows[i] = into.addEntry(entries);
         }
         for (BlockSlice slice : BlockSlice.cut(run, rows, from, to)) {
+            StagedBlock staged = run.staging == null ? null : run.staging.forRead(slice, rows);
+            if (staged != null && staged.copy(slice, rows, targetRows, into)) {
+                continue;
+            }
             for (StreamId stream : slice.part().streams()) {
                 Vector vector = into.vector(stream);
                 vector.extendTo(into.rows());

@@ -19,6 +19,8 @@ public final class Part {
     /** Immutable, so a race does no harm. */
     private @Nullable Recent recent;
 
+    private @Nullable Recent beforeRecent;
+
     private record Recent(int section, Retained value) {}
 
     Part(RunObject object, Footer footer, int firstRow) {
@@ -187,14 +189,18 @@ public final class Part {
     }
 
     /**
-     * Remembers the last section, which readers ask for again for each block or key. Those repeats would also make the
+     * Remembers the last two sections, which readers ask for again for each block or key. Those repeats would also make the
      * cache take the directories of a passing merge for popular ones.
      */
     @SuppressWarnings("unchecked")
     private <T extends Retained> T section(int number, Function<ByteSource, T> decoder) {
         Recent last = recent;
         if (last == null || last.section() != number) {
-            last = new Recent(number, object.section(footer, number, decoder));
+            Recent older = beforeRecent;
+            beforeRecent = last;
+            last = older != null && older.section() == number
+                    ? older
+                    : new Recent(number, object.section(footer, number, decoder));
             recent = last;
         }
         return (T) last.value();

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -17,11 +18,29 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class Prefetch {
     /** What is wanted of a part, as functions that visit ranges once the footer, and then the indexes, are at hand. */
-    private record Need(
-            Run run,
-            int part,
-            BiConsumer<Part, Extents.Stretches> indexes,
-            BiConsumer<Part, Extents.Stretches> contents) {}
+    private static final class Need {
+        final Run run;
+        final int number;
+        final BiConsumer<Part, Extents.Stretches> indexes;
+        final BiConsumer<Part, Extents.Stretches> contents;
+        private @Nullable Part part;
+
+        Need(
+                Run run,
+                int number,
+                BiConsumer<Part, Extents.Stretches> indexes,
+                BiConsumer<Part, Extents.Stretches> contents) {
+            this.run = run;
+            this.number = number;
+            this.indexes = indexes;
+            this.contents = contents;
+        }
+
+        Part part() {
+            part = part == null ? run.part(number) : part;
+            return part;
+        }
+    }
 
     private final List<Need> needs = new ArrayList<>();
 
@@ -57,18 +76,18 @@ public final class Prefetch {
             return;
         }
         round((need, out) -> {
-            if (need.run.object(need.part).kept(RunObject.FOOTER, false) == null) {
-                need.run.visitFooter(need.part, out);
+            if (need.run.object(need.number).kept(RunObject.FOOTER, false) == null) {
+                need.run.visitFooter(need.number, out);
             }
         });
-        round((need, out) -> need.indexes.accept(need.run.part(need.part), out));
-        round((need, out) -> need.contents.accept(need.run.part(need.part), out));
+        round((need, out) -> need.indexes.accept(need.part(), out));
+        round((need, out) -> need.contents.accept(need.part(), out));
     }
 
     private void round(BiConsumer<Need, Extents.Stretches> step) {
         IdentityHashMap<Store, List<Store.Range>> ranges = new IdentityHashMap<>();
         for (Need need : needs) {
-            RunObject object = need.run.object(need.part);
+            RunObject object = need.run.object(need.number);
             Store store = Objects.requireNonNull(object.remoteStore());
             step.accept(need, (offset, length) -> ranges.computeIfAbsent(store, unused -> new ArrayList<>())
                     .add(new Store.Range(object.name(), offset, length)));

@@ -21,10 +21,26 @@ public final class Run {
     /** About a hundred bytes a part, and on the way to every row. */
     private volatile @Nullable Footer manifest;
 
+    final @Nullable Staging staging;
+
     Run(RunRef ref, IntFunction<RunObject> opener) {
         this.ref = ref;
         this.opener = opener;
         this.objects = new RunObject[ref.parts() + 1];
+        this.staging = null;
+    }
+
+    private Run(Run same, Staging staging) {
+        this.ref = same.ref;
+        this.opener = same.opener;
+        this.objects = same.objects;
+        this.manifest = same.manifest;
+        this.staging = staging;
+    }
+
+    /** The same run, whose whole rows {@link BlockReader#readRows} may read through {@code staging}. */
+    public Run through(Staging staging) {
+        return new Run(this, staging);
     }
 
     public RunRef ref() {

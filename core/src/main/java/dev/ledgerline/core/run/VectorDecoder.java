@@ -6,6 +6,8 @@ import java.util.Arrays;
 
 /** Reads what {@link VectorEncoder} writes. Reusable, not thread-safe. */
 final class VectorDecoder {
+    private static final int ROWS_PER_GAP = 32;
+
     private final LongScratch numbers = new LongScratch();
     private final BytesDecoder strings = new BytesDecoder();
 
@@ -13,6 +15,9 @@ final class VectorDecoder {
     private int stored;
     private int storedFrom;
     private int storedTo;
+
+    /** The missing rows, if they are few. */
+    private int[] gaps = {};
 
     Vector readAll(ByteSource in, Kind kind, int rows) {
         Vector vector = kind.newVector();
@@ -48,14 +53,40 @@ final class VectorDecoder {
             storedTo = to;
         } else if (presence == VectorEncoder.SOME_PRESENT) {
             int bitmap = in.skip(Layout.groups(rows, Byte.SIZE));
-            for (int row = from; row < to; row++) {
-                present[row - from] = (in.bytes[bitmap + (row >>> 3)] >>> (row & 7) & 1) != 0;
-            }
             stored = presentBefore(rows, in.bytes, bitmap);
             storedFrom = presentBefore(from, in.bytes, bitmap);
             storedTo = presentBefore(to, in.bytes, bitmap);
+            expand(in.bytes, bitmap, from, to, present);
         }
         return presence != VectorEncoder.NONE_PRESENT;
+    }
+
+    private void expand(byte[] bytes, int bitmap, int from, int to, boolean[] present) {
+        if (!hasFewGaps(to - from)) {
+            for (int row = from; row < to; row++) {
+                present[row - from] = (bytes[bitmap + (row >>> 3)] >>> (row & 7) & 1) != 0;
+            }
+            return;
+        }
+        Arrays.fill(present, 0, to - from, true);
+        int missing = to - from - (storedTo - storedFrom);
+        gaps = gaps.length < missing ? new int[2 * missing] : gaps;
+        int found = 0;
+        for (int word = from / Long.SIZE; found < missing; word++) {
+            long absent = ~LittleEndian.getLong(bytes, bitmap + word * Long.BYTES);
+            for (; absent != 0 && found < missing; absent &= absent - 1) {
+                int row = word * Long.SIZE + Long.numberOfTrailingZeros(absent) - from;
+                if (row >= 0) {
+                    present[row] = false;
+                    gaps[found++] = row;
+                }
+            }
+        }
+    }
+
+    /** Then it is faster to go from one missing row to the next than through all rows. */
+    private boolean hasFewGaps(int rows) {
+        return rows - (storedTo - storedFrom) <= rows / ROWS_PER_GAP;
     }
 
     private static int presentBefore(int row, byte[] bytes, int bitmap) {
@@ -95,8 +126,15 @@ final class VectorDecoder {
 
     /** Moves the values at the front of the array to the rows that are present, and zeroes the others. */
     private void spread(long[] values, Vector into) {
-        boolean[] present = into.present;
         int left = storedTo - storedFrom;
+        if (hasFewGaps(into.size)) {
+            for (int gap = into.size - left - 1, end = into.size; gap >= 0; end = gaps[gap--]) {
+                System.arraycopy(values, gaps[gap] - gap, values, gaps[gap] + 1, end - gaps[gap] - 1);
+                values[gaps[gap]] = 0;
+            }
+            return;
+        }
+        boolean[] present = into.present;
         for (int row = into.size - 1; row >= left; row--) {
             int bit = present[row] ? 1 : 0;
             left -= bit;

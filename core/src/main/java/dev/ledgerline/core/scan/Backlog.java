@@ -1,5 +1,6 @@
 package dev.ledgerline.core.scan;
 
+import dev.ledgerline.core.run.Prefetch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -8,49 +9,66 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Rows that have been found and not yet read, to be taken in pieces of any size. For one thread at a time. */
 final class Backlog {
-    private final Deque<Selection> selections = new ArrayDeque<>();
+    /** Some files, for any thread. Cutting the bitmaps is left to that thread, so that the others need not wait. */
+    record Piece(List<Stretch> stretches, int files) {
+        /** Returns once a remote store has fetched the files, side by side. */
+        List<Selection> open(boolean withStats) {
+            List<Selection> selections = stretches.stream().map(Stretch::cut).toList();
+            Prefetch prefetch = new Prefetch();
+            selections.forEach(selection -> prefetch.addRows(selection.run(), selection.rows(), withStats));
+            prefetch.await();
+            return selections;
+        }
+    }
+
+    record Stretch(Selection whole, int skipped, int count) {
+        private Selection cut() {
+            RoaringBitmap all = whole.rows();
+            return count == all.getCardinality()
+                    ? whole
+                    : new Selection(
+                            whole.run(), all.selectRange(all.select(skipped), all.select(skipped + count - 1) + 1L));
+        }
+    }
+
+    private final Deque<Stretch> selections = new ArrayDeque<>();
     private int takenOfFirst;
     private long rows;
 
     void add(Selection selection) {
-        selections.add(selection);
-        rows += selection.rows().getLongCardinality();
+        int count = selection.rows().getCardinality();
+        selections.add(new Stretch(selection, 0, count));
+        rows += count;
     }
 
     long rows() {
         return rows;
     }
 
-    private List<Selection> takePiece(int count) {
-        List<Selection> piece = new ArrayList<>();
-        for (int wanted = count; wanted > 0 && rows > 0; ) {
-            Selection first = selections.element();
-            int size = first.rows().getCardinality();
-            int taken = Math.min(wanted, size - takenOfFirst);
-            piece.add(taken == size ? first : slice(first, takenOfFirst, taken));
+    private Piece takePiece(int count) {
+        List<Stretch> stretches = new ArrayList<>();
+        int wanted = count;
+        while (wanted > 0 && rows > 0) {
+            Stretch first = selections.element();
+            int taken = Math.min(wanted, first.count - takenOfFirst);
+            stretches.add(new Stretch(first.whole, takenOfFirst, taken));
             wanted -= taken;
             rows -= taken;
             takenOfFirst += taken;
-            if (takenOfFirst == size) {
+            if (takenOfFirst == first.count) {
                 selections.remove();
                 takenOfFirst = 0;
             }
         }
-        return piece;
+        return new Piece(stretches, count - wanted);
     }
 
     /** Takes up to {@code mostPieces} pieces of {@code rowsEach}. */
-    List<List<Selection>> take(int mostPieces, int rowsEach) {
-        List<List<Selection>> pieces = new ArrayList<>();
+    List<Piece> take(int mostPieces, int rowsEach) {
+        List<Piece> pieces = new ArrayList<>();
         while (pieces.size() < mostPieces && rows > 0) {
             pieces.add(takePiece(rowsEach));
         }
         return pieces;
-    }
-
-    private static Selection slice(Selection selection, int skipped, int count) {
-        RoaringBitmap all = selection.rows();
-        return new Selection(
-                selection.run(), all.selectRange(all.select(skipped), all.select(skipped + count - 1) + 1L));
     }
 }

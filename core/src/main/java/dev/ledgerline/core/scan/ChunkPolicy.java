@@ -39,13 +39,20 @@ final class ChunkPolicy implements AutoCloseable {
         cores = workshop.resources.cores().count();
         readAheadKibibytes = workshop.readAheadKibibytes;
         long share = budget.shareBytes(Use.PLAN);
-        chunkBytes = (int) Math.min(statsColumns == 0 ? CHUNK_BYTES : STATS_CHUNK_BYTES, share / 16);
-        bytesPerEncoder = (long) (chunkBytes * BYTES_HELD_PER_BYTE)
-                + (statsColumns == 0 ? 0 : Math.min(STATS_DECODING_BYTES, share / 16));
+        long decodingBytes = statsColumns == 0 ? 0 : Math.min(STATS_DECODING_BYTES, share / 16);
+        chunkBytes = (int) Math.min(
+                statsColumns == 0 ? CHUNK_BYTES : statsChunkBytes(share / 3 / cores - decodingBytes), share / 16);
+        bytesPerEncoder = (long) (chunkBytes * BYTES_HELD_PER_BYTE) + decodingBytes;
         mostEncoders = (int) Math.max(1, Math.min(2L * cores, share / 3 / bytesPerEncoder));
         fileBytes = GUESSED_FILE_BYTES + (long) statsColumns * GUESSED_BYTES_PER_COLUMN;
         leastFileBytes = fileBytes / 3;
         memory = budget.reserve(Use.PLAN, "a scan plan", bytesPerEncoder);
+    }
+
+    /** As large as lets every core work on one. */
+    private static long statsChunkBytes(long bytesPerCore) {
+        return Math.max(
+                STATS_CHUNK_BYTES / 4, Math.min(STATS_CHUNK_BYTES, (long) (bytesPerCore / BYTES_HELD_PER_BYTE)));
     }
 
     /** How many chunks to make of {@code waitingFiles} now: as many as are useful and memory can be had for. */

@@ -43,11 +43,8 @@ public final class Planner implements AutoCloseable {
                 Backlog backlog = new Backlog();
                 pruner.nextWave().forEach(found -> backlog.add(found.selection()));
                 int filesEach = (int) Math.min(FILES_PER_VISIT, 64 + backlog.rows() / 16);
-                List<List<Selection>> pieces = backlog.take(Integer.MAX_VALUE, filesEach);
-                pruner.inParallel(pieces.size(), i -> {
-                    Selection.prefetch(pieces.get(i), false);
-                    pieces.get(i).forEach(visitor);
-                });
+                List<Backlog.Piece> pieces = backlog.take(Integer.MAX_VALUE, filesEach);
+                pruner.inParallel(pieces.size(), i -> pieces.get(i).open(false).forEach(visitor));
             }
         }
     }

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.scan;
 
 import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.run.Staging;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ public final class Scan implements AutoCloseable {
     private final Pruner pruner;
     private final PlanFormat format;
     private final ChunkPolicy policy;
+    private final Staging staging;
     private final Backlog backlog = new Backlog();
     private final Queue<PlanFormat.Encoder> idleEncoders = new ArrayDeque<>();
     /** Their buffers are the caller's until it has pulled all that is ready. */
@@ -36,6 +38,7 @@ public final class Scan implements AutoCloseable {
         this.cores = workshop.resources.cores();
         this.pruner = pruner;
         this.format = format;
+        this.staging = new Staging(workshop.resources.disk());
         this.policy = new ChunkPolicy(workshop, format.statsColumns());
     }
 
@@ -72,7 +75,7 @@ public final class Scan implements AutoCloseable {
             offer(format.header());
         }
         while ((isDrained() || pruner.isSmall()) && !pruner.isDone()) {
-            pruner.nextWave().forEach(found -> backlog.add(found.selection()));
+            pruner.nextWave().forEach(found -> backlog.add(staged(found.selection())));
         }
         pruner.setMayPostpone(false);
         if (!isDrained()) {
@@ -86,6 +89,10 @@ public final class Scan implements AutoCloseable {
             offer(format.trailer(pruner.filesFound()));
             ended = true;
         }
+    }
+
+    private Selection staged(Selection files) {
+        return new Selection(files.run().through(staging), files.rows());
     }
 
     private boolean isDrained() {
@@ -116,16 +123,13 @@ public final class Scan implements AutoCloseable {
 
     private List<Chunk> newChunks(int most, int filesEach) {
         List<Chunk> chunks = new ArrayList<>();
-        for (List<Selection> files : backlog.take(most, filesEach)) {
+        for (Backlog.Piece piece : backlog.take(most, filesEach)) {
             PlanFormat.Encoder encoder = idleEncoders.isEmpty() ? format.newEncoder() : idleEncoders.remove();
-            chunks.add(new Chunk(encoder, Selection.count(files), new FutureTask<>(() -> encode(encoder, files))));
+            FutureTask<ByteBuffer> bytes =
+                    new FutureTask<>(() -> encoder.encode(piece.open(format.statsColumns() > 0)));
+            chunks.add(new Chunk(encoder, piece.files(), bytes));
         }
         return chunks;
-    }
-
-    private ByteBuffer encode(PlanFormat.Encoder encoder, List<Selection> files) {
-        Selection.prefetch(files, format.statsColumns() > 0);
-        return encoder.encode(files);
     }
 
     private void lend(Chunk chunk) {
@@ -149,6 +153,7 @@ public final class Scan implements AutoCloseable {
         ahead.clear();
         idleEncoders.clear();
         lentEncoders.clear();
+        staging.close();
         policy.close();
         pruner.close();
     }

@@ -96,9 +96,9 @@ final class Splitter {
         }
         Backlog backlog = new Backlog();
         sample.forEach(backlog::add);
-        List<List<Selection>> reads = backlog.take(Integer.MAX_VALUE, SAMPLES_PER_READ);
+        List<Backlog.Piece> reads = backlog.take(Integer.MAX_VALUE, SAMPLES_PER_READ);
         byte[][] paths = new byte[(int) count][];
-        pruner.inParallel(reads.size(), i -> readPaths(reads.get(i), paths, i * SAMPLES_PER_READ));
+        pruner.inParallel(reads.size(), i -> readPaths(reads.get(i).open(false), paths, i * SAMPLES_PER_READ));
         Arrays.sort(paths, Arrays::compareUnsigned);
         return paths;
     }

@@ -21,6 +21,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Changes sections and gives them a right checksum again, so that the decoders see the damage. Clients write runs, so
@@ -75,6 +76,8 @@ class RunFuzzTest {
         }
         List<Runnable> questions = List.of(
                 () -> Row.readAll(run),
+                () -> readEveryFifthEntry(run),
+                () -> askForOverlaps(run),
                 () -> run.find(keys, (key, row) -> assertTrue(row < run.rows())),
                 () -> assertTrue(run.lowerBound(keys.paths().get(keys.size() / 2)) <= run.rows()),
                 () -> run.streams().forEach(run::bounds),
@@ -84,6 +87,26 @@ class RunFuzzTest {
                 + (int) questions.stream()
                         .filter(question -> !isAnswered(question))
                         .count();
+    }
+
+    private static void readEveryFifthEntry(Run run) {
+        int[] rows =
+                IntStream.iterate(4, row -> row < run.rows(), row -> row + 5).toArray();
+        String before = "";
+        for (EntryCursor entry = run.entries(RoaringBitmap.bitmapOf(rows));
+                entry.advance();
+                before = Row.pathOf(entry)) {
+            assertTrue(Row.pathOf(entry).compareTo(before) > 0);
+        }
+    }
+
+    private static void askForOverlaps(Run run) {
+        Part part = run.part(0);
+        for (StreamId stream : part.streams()) {
+            for (int block = 0; block < part.blockCount() && stream.kind() == Kind.LONG; block++) {
+                new BlockReader().mayOverlap(part, stream, stream, block, 5, 7);
+            }
+        }
     }
 
     /** Whatever passes verification is a sound run, if not the one that was written. */

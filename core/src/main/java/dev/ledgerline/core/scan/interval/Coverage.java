@@ -39,6 +39,11 @@ enum Coverage {
         return maximum > Long.MAX_VALUE - rest ? Long.MAX_VALUE : maximum + rest;
     }
 
+    /** No lower maximum covers {@code key}. */
+    long leastReaching(long key) {
+        return this == EXACT ? key : Math.max(key, Long.MIN_VALUE + MICROS_PER_MILLISECOND) - MICROS_PER_MILLISECOND;
+    }
+
     /** How many bytes of a text maximum are a prefix that covers whatever follows it, or -1 if it is exact. */
     int coveringBytes(byte[] text, int start, int length) {
         if (this == EXACT || length < CUT_CHARACTERS) {

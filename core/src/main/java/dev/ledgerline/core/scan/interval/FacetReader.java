@@ -23,8 +23,23 @@ public final class FacetReader {
     /** Writes the rows that pass, counted from the block's start, to the front of {@code passed}, and counts them. */
     public int select(Filter filter, Part part, int block, int[] passed) {
         Sieve sieve = filter.sieve();
+        if (sieve instanceof LongSieve keys && !mayPass(filter.streams(), keys, part, block)) {
+            return 0;
+        }
         int count = sieve.select(read(filter.streams(), part, block, sieve.needsLows(), sieve.needsHighs()), passed);
         return keepPresent(filter.streams(), part, block, passed, count);
+    }
+
+    /** Most blocks hold nothing for a narrow range, which their packed numbers show without being decoded. */
+    private boolean mayPass(FacetStreams streams, LongSieve sieve, Part part, int block) {
+        StreamId low = streams.low;
+        StreamId high = streams.high;
+        boolean isRange = sieve.steps() == 1 && sieve.needsLows() && sieve.needsHighs();
+        if (!isRange || low == null || high == null || low.equals(high) || low.kind() != Kind.LONG) {
+            return true;
+        }
+        return blocks.mayOverlap(
+                part, low, high, block, streams.coverage.leastReaching(sieve.floor()), sieve.ceiling());
     }
 
     /** An interval for every row, also those that {@link #keepPresent} drops. Valid until the next read. */

@@ -98,6 +98,16 @@ final class LongSieve implements Sieve {
         return new LongSieve(floors, ceilings, from, Math.max(from, to));
     }
 
+    /** Of the first step. */
+    long floor() {
+        return floors[first];
+    }
+
+    /** Of the last step. */
+    long ceiling() {
+        return ceilings[end - 1];
+    }
+
     private int firstNotBelow(long[] bounds, long key) {
         return BranchFree.firstNotBelow(bounds, first, end, key);
     }
