@@ -45,14 +45,14 @@ record PackedNumbers(byte[] bytes, int start, int width, long base, long step) {
     /** Every eighth value starts at the same bit of a byte, so the loop has no shift to work out. */
     private static boolean anyEighthOverlaps(
             PackedNumbers lows, PackedNumbers highs, int first, int count, long least, long most) {
-        int lowShift = first * lows.width & 7;
-        int highShift = first * highs.width & 7;
+        int lowShift = (first * lows.width) & 7;
+        int highShift = (first * highs.width) & 7;
         long lowMask = lows.mask() << lowShift;
         long highMask = highs.mask() << highShift;
         long mostLow = most << lowShift;
         long belowHigh = (least - 1) << highShift;
-        int low = lows.start + (first * lows.width >>> 3);
-        int high = highs.start + (first * highs.width >>> 3);
+        int low = lows.start + ((first * lows.width) >>> 3);
+        int high = highs.start + ((first * highs.width) >>> 3);
         for (int i = 0; i < count; i++, low += lows.width, high += highs.width) {
             long slackOfLow = mostLow - (LittleEndian.getLong(lows.bytes, low) & lowMask);
             long lackOfHigh = belowHigh - (LittleEndian.getLong(highs.bytes, high) & highMask);
