@@ -14,9 +14,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Properties;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBAppender;
+import org.duckdb.DuckDBChunkedResult;
 import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBPreparedStatement;
+import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * arrival, with no log, versions or dead rows. A missing bound is stored as the widest one, which keeps its filters
  * simple enough to push down.
  */
-final class DuckDbSteps implements Contestant {
+final class DuckDbSteps implements Contestant, PlanTimings.Batches {
     private static final long WIDEST_BOUND = 1L << 52;
 
     private final Scenario scenario;
@@ -48,7 +53,7 @@ final class DuckDbSteps implements Contestant {
             throw new IllegalStateException(e);
         }
         return step == Step.PLANS
-                ? new PlanTimings(scenario.table(), this::plan, scenario.oracle()::answerAtNewest).measure()
+                ? new PlanTimings(scenario.table(), this::plan, scenario.oracle()::answerAtNewest).measure(this)
                 : List.of();
     }
 
@@ -90,23 +95,60 @@ final class DuckDbSteps implements Contestant {
      * planned path is decoded and hashed on the planner's own threads, and only sums come back.
      */
     private Fingerprint plan(Query query) {
-        String where = Range.of(query).stream()
-                .map(range -> " AND " + condition(range))
-                .collect(Collectors.joining());
-        try {
-            if (opened == null) {
-                opened = connect(file);
-            }
-            try (Statement statement = opened.createStatement();
-                    ResultSet sums = statement.executeQuery(
-                            "SELECT count(*), coalesce(sum(fingerprint), 0), bit_xor(hash(path, size)) FROM files WHERE true"
-                                    + where)) {
-                sums.next();
-                return new Fingerprint(sums.getLong(1), ((BigInteger) sums.getObject(2)).longValue());
+        String sql = select("count(*), coalesce(sum(fingerprint), 0), bit_xor(hash(path, size))", query);
+        try (Statement statement = database().createStatement();
+                ResultSet sums = statement.executeQuery(sql)) {
+            sums.next();
+            return new Fingerprint(sums.getLong(1), ((BigInteger) sums.getObject(2)).longValue());
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Override
+    public long count(Query query) {
+        long[] files = {0};
+        forEachChunk(query, chunk -> files[0] += chunk.rowCount());
+        return files[0];
+    }
+
+    @Override
+    public Fingerprint read(Query query) {
+        Fingerprint.Builder files = new Fingerprint.Builder();
+        forEachChunk(query, chunk -> {
+            DuckDBReadableVector paths = chunk.vector(0);
+            DuckDBReadableVector sizes = chunk.vector(1);
+            chunk.stream().forEach(row -> files.add(paths.getString(row), sizes.getLong(row)));
+        });
+        return files.build();
+    }
+
+    /** In DuckDB's own vectors and in any order, which is several times faster than Arrow in the table's order. */
+    private void forEachChunk(Query query, Consumer<DuckDBDataChunkReader> reader) {
+        try (DuckDBPreparedStatement statement = database().prepare(select("path, size", query));
+                DuckDBChunkedResult chunks = statement.query()) {
+            while (chunks.nextChunk()) {
+                reader.accept(chunks.chunk());
             }
         } catch (SQLException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    private DuckDBConnection database() throws SQLException {
+        if (opened == null) {
+            opened = connect(file);
+            try (Statement statement = opened.createStatement()) {
+                statement.execute("SET preserve_insertion_order = false; SET streaming_buffer_size = '16MB'");
+            }
+        }
+        return opened;
+    }
+
+    private static String select(String columns, Query query) {
+        return Range.of(query).stream()
+                .map(range -> " AND " + condition(range))
+                .collect(Collectors.joining("", "SELECT " + columns + " FROM files WHERE true", ""));
     }
 
     private static String condition(Range range) {
@@ -120,6 +162,7 @@ final class DuckDbSteps implements Contestant {
         Properties settings = new Properties();
         settings.setProperty("threads", Integer.toString(Runtime.getRuntime().availableProcessors()));
         settings.setProperty("storage_compatibility_version", "latest");
+        settings.setProperty("jdbc_stream_results", "true");
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
         return (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:" + database, settings);

@@ -90,7 +90,7 @@ final class LedgerlineSteps implements Contestant {
                             scenario.table(),
                             query -> planner.plan(query, At.newest()),
                             scenario.oracle()::answerAtNewest)
-                    .measure();
+                    .measure(planner.batches(At.newest()));
         }
     }
 

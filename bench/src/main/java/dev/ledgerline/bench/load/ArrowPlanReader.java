@@ -1,24 +1,61 @@
 package dev.ledgerline.bench.load;
 
 import dev.ledgerline.bench.model.Fingerprint;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Enumeration;
+import java.util.Iterator;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.flatbuf.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a plan in Arrow's stream format, a batch at a time, and looks at its first two columns: path and size. */
-final class ArrowPlanReader {
+public final class ArrowPlanReader {
     private static final int PATH_OFFSETS_BUFFER = 1;
     private static final int PATH_BYTES_BUFFER = 2;
     private static final int SIZES_BUFFER = 4;
 
     private ArrowPlanReader() {}
+
+    /** {@code chunks} gives null after the last. */
+    public static Fingerprint files(Supplier<@Nullable ByteBuffer> chunks) {
+        Iterator<InputStream> streams = Stream.generate(chunks)
+                .takeWhile(Objects::nonNull)
+                .map(chunk -> copyOf(Objects.requireNonNull(chunk)))
+                .iterator();
+        try {
+            return Objects.requireNonNull(read(new SequenceInputStream(new Enumeration<>() {
+                        @Override
+                        public boolean hasMoreElements() {
+                            return streams.hasNext();
+                        }
+
+                        @Override
+                        public InputStream nextElement() {
+                            return streams.next();
+                        }
+                    }))
+                    .files());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static InputStream copyOf(ByteBuffer chunk) {
+        byte[] bytes = new byte[chunk.remaining()];
+        chunk.get(bytes);
+        return new ByteArrayInputStream(bytes);
+    }
 
     static Answer read(InputStream stream) throws IOException {
         DataInputStream in = new DataInputStream(stream);

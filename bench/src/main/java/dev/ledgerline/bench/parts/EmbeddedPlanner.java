@@ -1,13 +1,16 @@
 package dev.ledgerline.bench.parts;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.bench.load.ArrowPlanReader;
 import dev.ledgerline.bench.model.Fingerprint;
 import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.scan.KeyRange;
+import dev.ledgerline.core.scan.PlanFormat;
 import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.scan.Scan;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.table.Ledger;
@@ -15,6 +18,7 @@ import dev.ledgerline.core.table.View;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /** Ledgerline as a library, with the heap of a 1 GiB coordinator and no HTTP. */
 public final class EmbeddedPlanner implements AutoCloseable {
@@ -39,19 +43,45 @@ public final class EmbeddedPlanner implements AutoCloseable {
     public Fingerprint plan(Query query, At at) {
         View view = ledger.table(table).read(at);
         AtomicReference<Fingerprint> sum = new AtomicReference<>(Fingerprint.EMPTY);
-        planner.forEach(
-                view.files(),
-                Condition.parse(query.sql(TableSpec.of(view.definition()).schema()), view.definition()),
-                KeyRange.ALL,
-                selection -> {
-                    Fingerprint.Builder files = new Fingerprint.Builder();
-                    EntryCursor entry = selection.run().entries(selection.rows());
-                    while (entry.advance()) {
-                        files.add(entry.pathBytes(), 0, entry.pathLength(), entry.size());
-                    }
-                    sum.accumulateAndGet(files.build(), Fingerprint::plus);
-                });
+        planner.forEach(view.files(), condition(query, view), KeyRange.ALL, selection -> {
+            Fingerprint.Builder files = new Fingerprint.Builder();
+            EntryCursor entry = selection.run().entries(selection.rows());
+            while (entry.advance()) {
+                files.add(entry.pathBytes(), 0, entry.pathLength(), entry.size());
+            }
+            sum.accumulateAndGet(files.build(), Fingerprint::plus);
+        });
         return Objects.requireNonNull(sum.get());
+    }
+
+    /** Plans as Arrow, which also has each file's time and partition values. */
+    public PlanTimings.Batches batches(At at) {
+        return new PlanTimings.Batches() {
+            @Override
+            public long count(Query query) {
+                try (Scan scan = scan(query, at)) {
+                    Stream.generate(scan::next).takeWhile(Objects::nonNull).forEach(unread -> {});
+                    return scan.files();
+                }
+            }
+
+            @Override
+            public Fingerprint read(Query query) {
+                try (Scan scan = scan(query, at)) {
+                    return ArrowPlanReader.files(scan::next);
+                }
+            }
+        };
+    }
+
+    private Scan scan(Query query, At at) {
+        View view = ledger.table(table).read(at);
+        PlanFormat format = PlanFormat.arrow(view.definition(), view.version(), false);
+        return planner.scan(view.files(), condition(query, view), KeyRange.ALL, format);
+    }
+
+    private static Condition condition(Query query, View view) {
+        return Condition.parse(query.sql(TableSpec.of(view.definition()).schema()), view.definition());
     }
 
     @Override

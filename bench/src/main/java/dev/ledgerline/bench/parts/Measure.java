@@ -3,10 +3,13 @@ package dev.ledgerline.bench.parts;
 /** What the parts measure. */
 public enum Measure {
     HOUR_FIRST("one hour, opening the table", "ms"),
+    HOUR_EARLY("one hour, in the first seconds", "ms"),
     HOUR_WARM("one hour, warm", "ms"),
     NEEDLE_FIRST("one shipment_id, first use of the column", "ms"),
     NEEDLE_WARM("one shipment_id, warm", "ms"),
     ALL_FILES("all files", "s"),
+    HOUR_HANDED_OVER("one hour, handed to one caller", "ms"),
+    ALL_HANDED_OVER("all files, handed to one caller", "s"),
     JSON_FIRST_FILE("a day as JSON, first file", "ms"),
     JSON_RATE("a day as JSON", "M files/s"),
     ARROW_FIRST_FILE("a day as Arrow, first file", "ms"),

@@ -50,7 +50,7 @@ public final class Plans {
                             new Shipments(spec),
                             query -> planner.plan(query, At.version(version)),
                             query -> oracle.answer(query, version))
-                    .measure();
+                    .measure(planner.batches(At.version(version)));
         }
     }
 
