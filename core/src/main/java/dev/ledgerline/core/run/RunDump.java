@@ -46,7 +46,7 @@ public final class RunDump {
         long size = store.size(name);
         int length = footerLength(store, name, size);
         int part = isManifest ? Layout.MANIFEST : Integer.parseInt(suffix);
-        RunObject object = new StoredObject(id, part, store, store.location(), null);
+        RunObject object = StoredObject.named(name, id, part, store);
         Footer footer = object.readFooter(size - length, length);
         RunRef ref = new RunRef(id, footer.rows(), isManifest ? footer.zones() : 1, size, size - length, length, null);
         Run alone = new Run(ref, any -> object);

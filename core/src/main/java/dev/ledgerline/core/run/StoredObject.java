@@ -38,6 +38,13 @@ final class StoredObject extends RunObject {
         this.cache = cache;
     }
 
+    /** An object that may lie anywhere in the store, and is not cached. */
+    static StoredObject named(String name, RunId run, int part, Store store) {
+        StoredObject object = new StoredObject(run, part, store, store.location(), null);
+        object.name = name;
+        return object;
+    }
+
     @Override
     String name() {
         String known = name;
