@@ -29,6 +29,8 @@ public final class RowBatch {
     private final List<StreamId> streams = new ArrayList<>();
     private final List<Vector> vectors = new ArrayList<>();
     private int[] codes = {};
+    /** Streams are mostly asked for in order. Only a guess, so readers may race for it. */
+    private int nextPosition;
 
     /** Adds an entry with {@link #DATA_CHANGE} and no partition values, and returns its row. */
     public int addEntry(String path, long size, long modificationTime) {
@@ -168,7 +170,13 @@ public final class RowBatch {
     }
 
     private int position(StreamId stream) {
-        return Arrays.binarySearch(codes, 0, streams.size(), stream.code());
+        int code = stream.code();
+        int guess = nextPosition;
+        int position = guess < streams.size() && codes[guess] == code
+                ? guess
+                : Arrays.binarySearch(codes, 0, streams.size(), code);
+        nextPosition = position < 0 ? -position : position + 1;
+        return position;
     }
 
     private Vector insert(int position, StreamId stream) {

@@ -96,8 +96,13 @@ final class RunVerifier {
     }
 
     private void verifyStream(Part part, int index, StreamId stream) {
-        Bounds stated = part.bounds(stream);
         Vector values = vectors[stream.kind().code()];
+        if (part.blockCount() == 1 && !run.hasManifest()) {
+            // Such a run states no bounds at all, so the block need only be readable.
+            blocks.read(part, stream, 0, values);
+            return;
+        }
+        Bounds stated = part.bounds(stream);
         // The bounds of a lone block are not stored, so they have just been worked out from its rows.
         for (int block = 0; block < part.blockCount() && part.blockCount() > 1; block++) {
             blocks.read(part, stream, block, values);
