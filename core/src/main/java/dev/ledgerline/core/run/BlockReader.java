@@ -76,6 +76,13 @@ public final class BlockReader {
         }
     }
 
+    /** All of the slice's block, valid until this reader's next use. */
+    Vector decode(BlockSlice slice, StreamId stream) {
+        Vector decoded = scratch[stream.kind().code()];
+        read(slice.part(), stream, slice.block(), decoded);
+        return decoded;
+    }
+
     /** For each i of the slice, copies the run's row {@code rows[i]} to the existing row {@code targets[i]}. */
     void copy(BlockSlice slice, StreamId stream, int[] rows, int[] targets, Vector into) {
         Vector decoded = scratch[stream.kind().code()];

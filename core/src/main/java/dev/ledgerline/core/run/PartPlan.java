@@ -6,8 +6,8 @@ import java.util.List;
 
 /** Where each row of a merged part comes from. Reusable, not thread-safe. */
 final class PartPlan {
-    /** A copied block ends the block before it early, so copying short ones would fragment the part. */
-    private static final int SHORTEST_COPIED_BLOCK = Layout.BLOCK_ROWS / 2;
+    /** A kept block ends the block before it early, so keeping short ones would fragment the part. */
+    private static final int SHORTEST_KEPT_BLOCK = Layout.BLOCK_ROWS / 2;
 
     private final List<MaskedRun> inputs;
     private final int[] sourceOfRow;
@@ -65,10 +65,17 @@ final class PartPlan {
         return targetRows[slice.from()];
     }
 
-    /** Whether the slice is a whole block, with no row lost and none from elsewhere in between. */
-    boolean canCopy(BlockSlice slice) {
-        return slice.size() >= SHORTEST_COPIED_BLOCK
-                && slice.size() == slice.part().blockRows(slice.block())
+    /** Whether the slice can be a block of its own: it is long, and no row from elsewhere falls in between. */
+    boolean staysTogether(BlockSlice slice) {
+        return slice.size() >= SHORTEST_KEPT_BLOCK
                 && targetRows[slice.to() - 1] - firstTargetRow(slice) == slice.size() - 1;
+    }
+
+    /** Counts the slice's {@link #sourceRows} from the start of its block instead of its run. */
+    void countWithinBlock(BlockSlice slice) {
+        int first = slice.part().blockFirstRow(slice.block());
+        for (int i = slice.from(); i < slice.to(); i++) {
+            sourceRows[i] -= first;
+        }
     }
 }

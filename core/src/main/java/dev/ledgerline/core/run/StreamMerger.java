@@ -7,8 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills in a merged part's statistics, one stream at a time. Each input block is decoded and scattered into the one
- * output vector, so memory depends on neither the number of inputs nor the number of columns. Not thread-safe.
+ * Fills in a merged part's statistics, one stream at a time. An input block whose rows stay together remains a block:
+ * it is copied as it is stored, or encoded again without its dead rows. The others are decoded and scattered into the
+ * one output vector, so memory depends on neither the number of inputs nor the number of columns. Not thread-safe.
  */
 final class StreamMerger {
     /** A stream whose text is longer than this in one part is merged in halves. */
@@ -21,7 +22,7 @@ final class StreamMerger {
     private final Vector[] merged = Kind.newVectors();
 
     private final List<BlockSlice> scattered = new ArrayList<>();
-    /** For each block of the part, the block that it is a copy of, if any. */
+    /** For each block of the part, the one block that all its rows come from, if any. */
     private final List<@Nullable BlockSlice> originals = new ArrayList<>();
 
     /** @param pause runs between streams */
@@ -44,13 +45,14 @@ final class StreamMerger {
     private void cutBlocks(PartWriter part, List<BlockSlice> slices) {
         scattered.clear();
         originals.clear();
-        List<BlockSlice> copied = new ArrayList<>();
-        slices.forEach(slice -> (plan.canCopy(slice) ? copied : scattered).add(slice));
-        copied.sort(Comparator.comparingInt(plan::firstTargetRow));
-        for (BlockSlice slice : copied) {
+        List<BlockSlice> kept = new ArrayList<>();
+        slices.forEach(slice -> (plan.staysTogether(slice) ? kept : scattered).add(slice));
+        kept.sort(Comparator.comparingInt(plan::firstTargetRow));
+        for (BlockSlice slice : kept) {
             addFreshBlocks(part, plan.firstTargetRow(slice));
             part.addBlocksUpTo(plan.firstTargetRow(slice) + slice.size());
             originals.add(slice);
+            plan.countWithinBlock(slice);
         }
         addFreshBlocks(part, part.entries().rows());
     }
@@ -83,8 +85,11 @@ final class StreamMerger {
             BlockSlice original = originals.get(block);
             if (original == null) {
                 part.writeBlock(stream, block, values, null, part.blockStart(block));
-            } else {
+            } else if (original.size() == original.part().blockRows(original.block())) {
                 part.copyBlock(stream, block, original, copier);
+            } else {
+                Vector decoded = reader.decode(original, stream);
+                part.writeBlock(stream, block, decoded, plan.sourceRows, original.from());
             }
         }
     }

@@ -168,6 +168,32 @@ class RunMergerTest {
     }
 
     @Test
+    void blocksThatLostRowsStayApartUnlessTheyBecomeShort() {
+        try (RunFixture fixture = new RunFixture()) {
+            List<Row> rows = numbered(0, 4 * 4096, 1, 4);
+            RoaringBitmap dead = new RoaringBitmap();
+            IntStream.range(0, rows.size())
+                    .filter(row -> row < 2 * 4096 ? row % 4 == 0 : row % 4 != 0)
+                    .forEach(dead::add);
+
+            MaskedRun input = new MaskedRun(fixture.write(rows, STORED), RowMask.of(dead));
+            RunRef merged = merge(fixture, List.of(input), Duplicates.REFUSE, Priority.BULK);
+
+            List<Row> live = IntStream.range(0, rows.size())
+                    .filter(row -> !dead.contains(row))
+                    .mapToObj(rows::get)
+                    .toList();
+            assertSameRows(live, verifiedRows(fixture, merged));
+            Part part = fixture.runs.open(merged).part(0);
+            assertEquals(
+                    List.of(3072, 3072, 2048),
+                    IntStream.range(0, part.blockCount())
+                            .mapToObj(part::blockRows)
+                            .toList());
+        }
+    }
+
+    @Test
     void aStreamWithMoreTextThanAWorkerHoldsIsMergedInPieces() {
         try (RunFixture fixture = new RunFixture()) {
             List<MaskedRun> inputs = List.of(
