@@ -18,6 +18,12 @@ public final class IndexPending extends LedgerlineException {
         this.built = built;
     }
 
+    /** Thousands may be held at once, and none is a fault. */
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return this;
+    }
+
     /** The caller's own. It completes, on a thread that must not be blocked, when the builders are done or give up. */
     public CompletableFuture<Void> built() {
         return built.copy();

@@ -77,6 +77,46 @@ class ColumnIndexTest {
     }
 
     @Test
+    void anIndexBuiltInLittleMemoryIsAsExactAndNearlyAsQuick() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE, TestResources.inline(64L << 20))) {
+            ScatteredRun run = add(fixture, 1_000_000);
+            MemoryBudget budget = fixture.resources.memory();
+            try (Reservation unused = budget.reserve(Use.PLAN, "others", budget.limitBytes(Use.PLAN) - (2 << 20))) {
+                fixture.explain("id = " + NEEDLE);
+                fixture.explain("url = '" + ScatteredRun.url(NEEDLE) + "'");
+            }
+            Random random = new Random(4);
+            for (int i = 0; i < 40; i++) {
+                long id = random.nextLong(ScatteredRun.IDS);
+                String sql = i % 2 == 0 ? "id = " + id : "url = '" + ScatteredRun.url(id) + "'";
+
+                assertThat(select(fixture, sql)).isEqualTo(run.rowsOverlapping(id, id));
+                assertThat(fixture.explain(sql).terms().get(0).indexPagesRead()).isBetween(1L, 40L);
+            }
+            assertThat(select(fixture, "id >= 0 AND url >= '0'").getCardinality())
+                    .isEqualTo(1_000_000);
+            assertThat(select(fixture, "id <= 4000000")).isEqualTo(run.rowsOverlapping(0, 4_000_000));
+        }
+    }
+
+    @Test
+    void anIndexInUseIsNotEvictedForOneThatLeavesNoRoomForBoth() {
+        try (PlannerFixture fixture =
+                new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, 5 << 20))) {
+            ScatteredRun run = add(fixture, 300_000);
+            fixture.explain("id = " + NEEDLE);
+            fixture.awaitIndexes();
+
+            assertThat(select(fixture, "url = '" + ScatteredRun.url(NEEDLE) + "'"))
+                    .isEqualTo(run.rowsOverlapping(NEEDLE, NEEDLE));
+            fixture.awaitIndexes();
+
+            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).blocksRead())
+                    .isZero();
+        }
+    }
+
+    @Test
     void tenThousandValuesFindTheSameFilesWithAndWithoutTheIndex() {
         try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
             ScatteredRun run = add(fixture, 50_000);

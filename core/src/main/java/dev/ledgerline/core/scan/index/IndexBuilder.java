@@ -6,41 +6,35 @@ import dev.ledgerline.core.scan.interval.FacetReader;
 import dev.ledgerline.core.scan.interval.FacetStreams;
 import dev.ledgerline.core.scan.interval.Intervals;
 import dev.ledgerline.core.scan.interval.Stem;
-import dev.ledgerline.core.store.CacheFile;
 import java.util.BitSet;
 
-/**
- * Builds one index. It orders as many rows at a time as its memory holds, and all such batches go under one root: less
- * memory means a few more pages to read per search, and no spill.
- */
+/** Feeds a section's intervals to an index file, as many at a time as the memory holds. For one thread. */
 final class IndexBuilder {
     private static final int PARTS_AHEAD = 4;
 
     private final Section section;
     private final FacetStreams streams;
     private final Stem stem;
-    private final TreeWriter tree;
+    private final BatchWriter writer;
     private final Runnable betweenSlices;
     private final FacetReader reader;
     private final int[] chosen = new int[FacetReader.MOST_BLOCK_ROWS];
     private final Intervals batch;
-    private final Page leaf;
-    private final CurveOrder curve;
+    private final Workspace.Batch room;
 
     /** The batch's rows that have no interval. They keep their places, so that a place gives the row. */
     private final BitSet absent = new BitSet();
 
     private int batchFirstRow;
 
-    IndexBuilder(Section section, IndexKey key, CacheFile file, Workspace.Batch room, Runnable betweenSlices) {
+    IndexBuilder(Section section, IndexKey key, BatchWriter writer, Workspace.Batch room, Runnable betweenSlices) {
         this.section = section;
         this.streams = key.streams();
         this.stem = Stem.of(streams, section.run());
-        this.tree = new TreeWriter(file, streams, ColumnIndex.sealOf(key));
+        this.writer = writer;
         this.betweenSlices = betweenSlices;
-        this.leaf = new Page(streams.newIntervals());
         this.batch = room.intervals();
-        this.curve = room.curve();
+        this.room = room;
         this.reader = room.reader();
     }
 
@@ -50,7 +44,7 @@ final class IndexBuilder {
         int lastPart = run.partOf(section.endRow() - 1);
         int firstPart = run.partOf(section.firstRow());
         int announced = firstPart;
-        for (int number = firstPart; number <= lastPart && !tree.hasFailed(); number++) {
+        for (int number = firstPart; number <= lastPart && !writer.hasFailed(); number++) {
             while (announced <= Math.min(lastPart, number + PARTS_AHEAD)) {
                 streams.prefetch(run.part(announced++));
             }
@@ -61,11 +55,7 @@ final class IndexBuilder {
             betweenSlices.run();
         }
         writeBatch();
-        if (leaf.size() > 0) {
-            tree.add(leaf);
-        }
-        tree.finish();
-        return !tree.hasFailed();
+        return writer.finish();
     }
 
     private void addBlock(Part part, int block) {
@@ -81,7 +71,7 @@ final class IndexBuilder {
         int present = reader.keepPresent(streams, part, block, chosen, to - from);
         Intervals intervals = reader.read(streams, part, block);
         stem.cutFrom(intervals);
-        if (!batch.hasRoomFor(intervals, from, to) || batch.size() + to - from > curve.capacity()) {
+        if (!room.fits(intervals, from, to)) {
             writeBatch();
         }
         if (batch.size() == 0) {
@@ -96,29 +86,9 @@ final class IndexBuilder {
         batch.addRange(intervals, from, to);
     }
 
-    /** Leaves the last leaf open, so that all but the index's last are full and three levels are enough. */
     private void writeBatch() {
-        int present = batch.size() - absent.cardinality();
-        if (present > 0) {
-            int[] order = curve.sort(batch, absent, betweenSlices);
-            for (int from = 0; from < present; ) {
-                from = fillLeaf(order, from, present);
-                if (leaf.size() == Page.MOST_ENTRIES) {
-                    tree.add(leaf);
-                }
-            }
-        }
-        batch.clear();
+        int firstRow = batchFirstRow;
+        writer.writeBatch(absent, number -> firstRow + number);
         absent.clear();
-    }
-
-    /** Returns the first place in the order that did not fit. */
-    private int fillLeaf(int[] order, int from, int to) {
-        int count = Math.min(to - from, Page.MOST_ENTRIES - leaf.size());
-        for (int i = 0; i < count; i++) {
-            leaf.targets[leaf.size() + i] = (long) batchFirstRow + order[from + i];
-        }
-        leaf.intervals.addChosen(batch, order, from, from + count);
-        return from + count;
     }
 }

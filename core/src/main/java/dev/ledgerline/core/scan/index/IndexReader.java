@@ -17,7 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class IndexReader {
     /** Copying this much costs about what one more read does. */
-    private static final int MOST_GAP_BYTES = 8 << 10;
+    private static final int MOST_GAP_BYTES = 4 << 10;
 
     private static final int MOST_READ_BYTES = 64 << 10;
     /** Up to this many rows are sorted; more are put in order by setting their bits. */
@@ -37,7 +37,7 @@ public final class IndexReader {
         int branches = sieve.select(index.root.intervals, passedBranches);
         for (int i = 0; i < branches; i++) {
             long address = index.root.targets[passedBranches[i]];
-            if (!fetch(index, address, address) || !decode(index, address, branch)) {
+            if (!readPage(index, address, branch)) {
                 return null;
             }
             Sieve narrowed = sieve.within(index.root.intervals, passedBranches[i]);
@@ -106,6 +106,10 @@ public final class IndexReader {
 
     private static long endOf(long address) {
         return Page.offsetOf(address) + Page.lengthOf(address);
+    }
+
+    boolean readPage(ColumnIndex index, long address, Page into) {
+        return fetch(index, address, address) && decode(index, address, into);
     }
 
     private boolean fetch(ColumnIndex index, long firstAddress, long lastAddress) {

@@ -25,8 +25,8 @@ public final class Indexer implements AutoCloseable {
 
     /** Enough to order a section of numbers in one batch. More would gain little. */
     private static final long MOST_BUILD_BYTES = 25L << 20;
-    /** With less, batches are so small that every search pays for it. */
-    private static final long FEWEST_BUILD_BYTES = 5L << 20;
+    /** With less, batches are so small that even two passes leave the index in poor order. */
+    private static final long FEWEST_BUILD_BYTES = 5L << 19;
 
     /** New runs get the indexes that plans have used within this time. */
     private static final Duration INTEREST = Duration.ofDays(1);

@@ -4,14 +4,17 @@ import dev.ledgerline.core.scan.interval.FacetStreams;
 import dev.ledgerline.core.scan.interval.Stem;
 import dev.ledgerline.core.store.CacheFile;
 import dev.ledgerline.core.store.Resources;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and builds the indexes on the local disk. Thread-safe. */
 public final class Indexes {
     private final Resources resources;
+    private final WorkingSet workingSet;
 
     public Indexes(Resources resources) {
         this.resources = resources;
+        this.workingSet = new WorkingSet(resources.platform(), resources.disk());
     }
 
     public @Nullable ColumnIndex find(Section section, FacetStreams streams) {
@@ -21,11 +24,13 @@ public final class Indexes {
         IndexKey key = IndexKey.of(section, streams);
         ColumnIndex index = resources.cache().peek(key);
         if (index != null && !index.file.isGone()) {
+            workingSet.noteUse(index.file);
             return index;
         }
         CacheFile file = resources.disk().findCacheFile(key.fileName());
         index = file == null ? null : ColumnIndex.open(key, Stem.of(streams, section.run()), file);
         if (index != null) {
+            workingSet.noteUse(index.file);
             resources.cache().put(key, index, index.retainedBytes());
         }
         return index;
@@ -37,19 +42,36 @@ public final class Indexes {
      * @param betweenSlices called every few milliseconds; it may pause the build, or end it by throwing
      */
     void build(Section section, FacetStreams streams, Workspace workspace, long mostBytes, Runnable betweenSlices) {
-        if (!section.isWorthIndexing() || find(section, streams) != null) {
+        if (!section.isWorthIndexing() || find(section, streams) != null || !workingSet.hasRoomFor(section)) {
             return;
         }
         IndexKey key = IndexKey.of(section, streams);
         Workspace.Batch batch = workspace.batchFor(section, streams, mostBytes);
-        CacheFile file = resources.disk().newCacheFile();
-        boolean kept = false;
+        CacheFile draft = resources.disk().newCacheFile();
+        CacheFile regrouped = resources.disk().newCacheFile();
+        CacheFile kept = null;
         try {
-            kept = new IndexBuilder(section, key, file, batch, betweenSlices).build() && file.keepAs(key.fileName());
+            BatchWriter writer = new BatchWriter(key, draft, batch, betweenSlices);
+            if (new IndexBuilder(section, key, writer, batch, betweenSlices).build()) {
+                ColumnIndex scattered = writer.batches() > Regrouper.MOST_TOLERATED_BATCHES
+                        ? ColumnIndex.open(key, Stem.of(streams, section.run()), draft)
+                        : null;
+                boolean improved = scattered != null
+                        && new Regrouper(scattered, batch, betweenSlices)
+                                .writeTo(new BatchWriter(key, regrouped, batch, betweenSlices));
+                kept = keep(improved ? regrouped : draft, key);
+            }
         } finally {
-            if (!kept) {
-                file.delete();
+            for (CacheFile file : List.of(draft, regrouped)) {
+                if (!file.equals(kept)) {
+                    file.delete();
+                }
             }
         }
+    }
+
+    private @Nullable CacheFile keep(CacheFile file, IndexKey key) {
+        workingSet.noteUse(file);
+        return file.keepAs(key.fileName()) ? file : null;
     }
 }

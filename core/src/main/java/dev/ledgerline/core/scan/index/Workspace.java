@@ -19,7 +19,11 @@ final class Workspace implements AutoCloseable {
     private static final String WHAT = "building a column index";
 
     /** Room for as many intervals as can be ordered at once. */
-    record Batch(Intervals intervals, CurveOrder curve, FacetReader reader, boolean hasByteKeys) {}
+    record Batch(Intervals intervals, CurveOrder curve, FacetReader reader, boolean hasByteKeys) {
+        boolean fits(Intervals source, int from, int to) {
+            return intervals.hasRoomFor(source, from, to) && intervals.size() + to - from <= curve.capacity();
+        }
+    }
 
     private final MemoryBudget budget;
     private @Nullable Reservation memory;
@@ -54,7 +58,7 @@ final class Workspace implements AutoCloseable {
 
     /** Other work may hold the common memory for minutes, so a build makes do with what the plans' own share has. */
     private Reservation reserveUpTo(long wantedBytes) {
-        long leastBytes = Math.min(wantedBytes, budget.shareBytes(Use.PLAN) / 4);
+        long leastBytes = Math.min(wantedBytes, budget.shareBytes(Use.PLAN) / 3);
         for (long bytes = wantedBytes; bytes > leastBytes; bytes -= bytes / 4 + 1) {
             Reservation granted = budget.tryReserve(Use.PLAN, WHAT, bytes);
             if (granted != null) {

@@ -1,0 +1,45 @@
+package dev.ledgerline.core.scan.index;
+
+import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.store.CacheFile;
+import dev.ledgerline.core.store.LocalDisk;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The index files that plans have used lately. On a disk too small for all that are wanted, each new index would evict
+ * the one that is needed next, and no column would ever be whole. So those in use stay, and the others are not built.
+ * Thread-safe.
+ */
+final class WorkingSet {
+    private static final Duration LATELY = Duration.ofMinutes(5);
+    private static final int USUAL_BYTES_PER_ROW = 12;
+
+    private final Platform platform;
+    private final LocalDisk disk;
+    private final Map<CacheFile, Long> lastUseNanos = new ConcurrentHashMap<>();
+
+    WorkingSet(Platform platform, LocalDisk disk) {
+        this.platform = platform;
+        this.disk = disk;
+    }
+
+    void noteUse(CacheFile file) {
+        long now = platform.nanoTime();
+        Long last = lastUseNanos.get(file);
+        if (last == null || now - last > LATELY.toNanos() / 16) {
+            lastUseNanos.put(file, now);
+        }
+    }
+
+    /** The last eighth of the disk is for builds in progress, and for the small runs that keep replacing each other. */
+    boolean hasRoomFor(Section section) {
+        long now = platform.nanoTime();
+        lastUseNanos.entrySet().removeIf(use -> use.getKey().isGone() || now - use.getValue() > LATELY.toNanos());
+        long used = lastUseNanos.keySet().stream().mapToLong(CacheFile::size).sum();
+        long wanted = (long) section.rows() * USUAL_BYTES_PER_ROW;
+        long spare = disk.capBytes() / 8;
+        return used + wanted <= disk.capBytes() - (wanted > spare / 256 ? spare : spare / 2);
+    }
+}
