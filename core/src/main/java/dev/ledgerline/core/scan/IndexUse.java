@@ -52,12 +52,17 @@ final class IndexUse {
 
     boolean tryCharge(FacetStreams streams, int rows) {
         chargedRows.merge(streams, (long) rows, Long::sum);
-        if (joinsWaiters && !requested.contains(streams) && indexer.isAwaited(streams)) {
-            // Whatever it read now would only hold up the builders.
-            allowedRows.set(-1);
-            return false;
-        }
         return allowedRows.addAndGet(-rows) >= 0 || mayOverdraw;
+    }
+
+    /** Spends the allowance if other plans wait for this index, since reading without it would hold up the builders. */
+    boolean givesWayToBuilders(Section section, FacetStreams streams) {
+        boolean givesWay = joinsWaiters && !requested.contains(streams) && indexer.isAwaited(streams);
+        if (givesWay) {
+            chargedRows.merge(streams, (long) section.rows(), Long::sum);
+            allowedRows.set(-1);
+        }
+        return givesWay;
     }
 
     boolean isAllowanceSpent() {

@@ -93,9 +93,13 @@ final class SectionPruner {
         return endPart;
     }
 
+    /** Null also once the attempt is void. */
     @Nullable
     ColumnIndex indexOf(FacetStreams streams) {
-        return indexUse.find(section, streams);
+        ColumnIndex index = postponed ? null : indexUse.find(section, streams);
+        postponed = postponed
+                || (index == null && section.isWorthIndexing() && indexUse.givesWayToBuilders(section, streams));
+        return index;
     }
 
     /** After the first refusal the attempt is void, and ends as soon as it can. */

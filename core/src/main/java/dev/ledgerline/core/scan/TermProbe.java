@@ -84,6 +84,9 @@ final class TermProbe implements Probe {
     public RoaringBitmap keep(RoaringBitmap candidates) {
         boolean search =
                 leafCount() != NO_INDEX && leafCount <= leavesPerBlock(candidates) * mostBlocksToRead(candidates);
+        if (section.isPostponed()) {
+            return new RoaringBitmap();
+        }
         RoaringBitmap passed = search ? searchIndex() : null;
         if (passed == null) {
             passed = readParts(candidates);

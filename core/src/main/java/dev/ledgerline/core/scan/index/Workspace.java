@@ -36,7 +36,7 @@ final class Workspace implements AutoCloseable {
     /** An empty batch, which holds the whole section if {@code mostBytes} and the budget allow. */
     Batch batchFor(Section section, FacetStreams streams, long mostBytes) {
         int keyBytes = streams.hasByteKeys() ? 80 : 2 * Long.BYTES;
-        long rows = section.rows() + FacetReader.MOST_BLOCK_ROWS;
+        long rows = (long) section.rows() + FacetReader.MOST_BLOCK_ROWS;
         long wanted = Math.min(mostBytes, FIXED_BYTES + rows * (keyBytes + CurveOrder.BYTES_PER_INTERVAL));
         if (batch != null
                 && memory != null
