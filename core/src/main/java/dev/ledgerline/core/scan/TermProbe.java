@@ -32,7 +32,7 @@ final class TermProbe implements Probe {
     private long undecidedRows;
     private long passingRows;
     private int leafCount = NOT_ASKED;
-    private @Nullable Leaves fewLeaves;
+    private @Nullable Leaves heldLeaves;
     private int rowsRead;
 
     private TermProbe(PlanTerm term, SectionPruner section) {
@@ -62,15 +62,15 @@ final class TermProbe implements Probe {
 
     @Override
     public long mostRows() {
-        int count = leafCount();
+        int count = leafCount(MOST_HELD_LEAVES);
         return Math.min(undecidedRows + passingRows, count == NO_INDEX ? Long.MAX_VALUE : Leaves.mostRows(count));
     }
 
-    private int leafCount() {
+    private int leafCount(int mostHeld) {
         if (leafCount == NOT_ASKED) {
             Leaves found = undecidedRows == 0 ? null : findLeaves();
             leafCount = found == null ? NO_INDEX : found.count();
-            fewLeaves = leafCount <= MOST_HELD_LEAVES ? found : null;
+            heldLeaves = leafCount <= mostHeld ? found : null;
         }
         return leafCount;
     }
@@ -82,12 +82,13 @@ final class TermProbe implements Probe {
 
     @Override
     public RoaringBitmap keep(RoaringBitmap candidates) {
-        boolean search =
-                leafCount() != NO_INDEX && leafCount <= leavesPerBlock(candidates) * mostBlocksToRead(candidates);
+        boolean search = leafCount(Integer.MAX_VALUE) != NO_INDEX
+                && leafCount <= leavesPerBlock(candidates) * mostBlocksToRead(candidates);
         if (section.isPostponed()) {
             return new RoaringBitmap();
         }
         RoaringBitmap passed = search ? searchIndex() : null;
+        heldLeaves = null;
         if (passed == null) {
             passed = readParts(candidates);
         }
@@ -97,7 +98,7 @@ final class TermProbe implements Probe {
 
     /** Null if the index has turned out to be gone or damaged. */
     private @Nullable RoaringBitmap searchIndex() {
-        Leaves leaves = fewLeaves == null ? findLeaves() : fewLeaves;
+        Leaves leaves = heldLeaves == null ? findLeaves() : heldLeaves;
         RoaringBitmap passed = leaves == null ? null : section.tools().index.readRows(leaves, section.section());
         if (passed == null) {
             leafCount = NO_INDEX;

@@ -62,10 +62,14 @@ public final class IndexReader {
                     return null;
                 }
             }
-            if (!decode(index, leaves.addresses[i], leaf)) {
+            int start = (int) (Page.offsetOf(leaves.addresses[i]) - bufferStart);
+            if (!discardUnless(leaf.readIntervalsFrom(buffer, start, leaves.addresses[i], index.seal), index)) {
                 return null;
             }
             int count = leaves.sieves[i].select(leaf.intervals, passed);
+            if (count > 0) {
+                leaf.readTargetsFrom(buffer, start);
+            }
             if (found + count > rows.length) {
                 bits = bits == null ? new long[(section.rows() + Long.SIZE - 1) / Long.SIZE] : bits;
                 setBits(found, section, bits);
@@ -109,7 +113,7 @@ public final class IndexReader {
     }
 
     boolean readPage(ColumnIndex index, long address, Page into) {
-        return fetch(index, address, address) && decode(index, address, into);
+        return fetch(index, address, address) && discardUnless(into.readFrom(buffer, 0, address, index.seal), index);
     }
 
     private boolean fetch(ColumnIndex index, long firstAddress, long lastAddress) {
@@ -119,11 +123,6 @@ public final class IndexReader {
             buffer = ByteBuffer.allocate(2 * length + PackedLongs.SLACK_BYTES);
         }
         return discardUnless(index.file.read(bufferStart, buffer.array(), 0, length), index);
-    }
-
-    private boolean decode(ColumnIndex index, long address, Page into) {
-        int start = (int) (Page.offsetOf(address) - bufferStart);
-        return discardUnless(into.readFrom(buffer, start, address, index.seal), index);
     }
 
     private static boolean discardUnless(boolean sound, ColumnIndex index) {

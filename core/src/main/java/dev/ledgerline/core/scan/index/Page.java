@@ -58,14 +58,28 @@ final class Page {
 
     /** Returns false, and reads nothing, if the bytes at {@code start} are not the page that was written there. */
     boolean readFrom(ByteBuffer in, int start, long address, int seal) {
+        boolean sound = readIntervalsFrom(in, start, address, seal);
+        if (sound) {
+            readTargetsFrom(in, start);
+        }
+        return sound;
+    }
+
+    /** The same without the targets, which most leaves of a search are never asked for. */
+    boolean readIntervalsFrom(ByteBuffer in, int start, long address, int seal) {
         if (lengthOf(address) < Integer.BYTES + Short.BYTES
                 || in.getInt(start) != checksum(in.array(), start, address, seal)) {
             return false;
         }
         int count = in.position(start + Integer.BYTES).getShort();
-        PackedLongs.read(in, count, targets);
+        PackedLongs.skip(in, count);
         intervals.readFrom(in, count);
         return true;
+    }
+
+    /** After {@link #readIntervalsFrom} on the same bytes. */
+    void readTargetsFrom(ByteBuffer in, int start) {
+        PackedLongs.read(in.position(start + Integer.BYTES + Short.BYTES), size(), targets);
     }
 
     private static int checksum(byte[] bytes, int start, long address, int seal) {

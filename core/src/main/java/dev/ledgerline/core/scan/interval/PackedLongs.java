@@ -37,6 +37,11 @@ public final class PackedLongs {
         out.position(start + count * width);
     }
 
+    public static void skip(ByteBuffer in, int count) {
+        int width = in.get(in.position() + Long.BYTES);
+        in.position(in.position() + Long.BYTES + 1 + count * width);
+    }
+
     public static void read(ByteBuffer in, int count, long[] into) {
         long least = in.getLong();
         int width = in.get();

@@ -1,0 +1,100 @@
+package dev.ledgerline.core.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.scan.KeyRange;
+import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.TestResources;
+import java.io.ByteArrayInputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class WarmerTest {
+    private static final int FILES = 80_000;
+    private static final long HEAP_BYTES = 256L << 20;
+
+    private record Stretch(String name, long from, long to) {
+        boolean covers(Stretch other) {
+            return name.equals(other.name) && from <= other.from && other.to <= to;
+        }
+    }
+
+    private final MemoryStore objects = new MemoryStore();
+    private final List<Stretch> fetched = new CopyOnWriteArrayList<>();
+    private final List<Stretch> read = new CopyOnWriteArrayList<>();
+
+    @Test
+    void thePathsOfLiveRunsAreFetchedOnceAndBeforeAnyPlanReadsThem() {
+        try (TestResources resources = TestResources.create(HEAP_BYTES, 1 << 30);
+                Ledger ledger = ledgerOfOneLargeRun(resources)) {
+            read.clear();
+            while (ledger.warm()) {
+                assertThat(fetched).isNotEmpty();
+            }
+            // A remote store keeps what is read from it too, such as the footers that say what to fetch.
+            List<Stretch> warm = Stream.concat(fetched.stream(), read.stream()).toList();
+            fetched.clear();
+            read.clear();
+
+            assertThat(ledger.table(TableFixture.NAME).<Integer>reading(At.newest(), view -> TableFixture.plan(
+                                    ledger, view, Condition.ALL, KeyRange.ALL)
+                            .size()))
+                    .isEqualTo(FILES);
+
+            assertThat(read).isNotEmpty().allMatch(each -> warm.stream().anyMatch(stretch -> stretch.covers(each)));
+            assertThat(ledger.warm()).isFalse();
+            assertThat(fetched).isEmpty();
+        }
+    }
+
+    @Test
+    void nothingIsFetchedThatTheLocalDiskCouldNotKeep() {
+        try (TestResources resources = TestResources.create(HEAP_BYTES, 4 << 20);
+                Ledger ledger = ledgerOfOneLargeRun(resources)) {
+            assertThat(ledger.warm()).isFalse();
+            assertThat(fetched).isEmpty();
+        }
+    }
+
+    private Ledger ledgerOfOneLargeRun(TestResources resources) {
+        Ledger ledger = Ledger.embedded(watchedStore(), resources.resources());
+        Table table = ledger.create(TableFixture.NAME, TableFixture.DEFINITION);
+        String adds = IntStream.range(0, FILES)
+                .mapToObj(i -> "{\"add\":{\"path\":\"%s\",\"size\":1}}\n"
+                        .formatted(UUID.nameUUIDFromBytes(Integer.toString(i).getBytes(StandardCharsets.UTF_8))))
+                .collect(Collectors.joining());
+        try (ChangeBuilder change = table.newChange()) {
+            change.readJsonLines(new ByteArrayInputStream(adds.getBytes(StandardCharsets.UTF_8)));
+            table.commit(change.finish(), CommitOptions.NONE);
+        }
+        return ledger;
+    }
+
+    private Store watchedStore() {
+        InvocationHandler watcher = (proxy, method, arguments) -> {
+            boolean isFetch = method.getName().equals("fetch");
+            if (isFetch || (method.getName().equals("read") && arguments.length > 1)) {
+                long from = (long) arguments[1];
+                long length = ((Number) arguments[arguments.length - 1]).longValue();
+                (isFetch ? fetched : read).add(new Stretch((String) arguments[0], from, from + length));
+            }
+            return method.isDefault()
+                    ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                    : method.invoke(objects, arguments);
+        };
+        return (Store) Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, watcher);
+    }
+}
