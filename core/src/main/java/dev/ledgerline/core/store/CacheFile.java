@@ -67,6 +67,7 @@ public final class CacheFile {
             return true;
         } catch (IOException failure) {
             delete();
+            space.relieveIfFull();
             return false;
         }
     }

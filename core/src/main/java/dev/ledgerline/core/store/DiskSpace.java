@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class DiskSpace {
 
     /** Bounds the heap that describes them. */
     private static final int MOST_CACHE_FILES = 16_384;
+
+    /** A full disk gets back this part of the caches. */
+    private static final int FREED_SHARE = 8;
 
     private final Path directory;
     private final long capBytes;
@@ -149,6 +153,23 @@ final class DiskSpace {
             evictOne();
         }
         return before > 0;
+    }
+
+    /**
+     * After a cache file could not be written. A disk that is full below the cap would otherwise keep its oldest files
+     * for good, and lose each new one.
+     */
+    void relieveIfFull() {
+        relieve(directory.toFile()::getUsableSpace);
+    }
+
+    /** Asks for the free bytes under the lock, so that many writers who fail together evict only once. */
+    synchronized void relieve(LongSupplier freeBytes) {
+        long before = cacheBytes;
+        long lacking = before / FREED_SHARE - freeBytes.getAsLong();
+        while (before - cacheBytes < lacking) {
+            evictOne();
+        }
     }
 
     LedgerlineException writeFailed(IOException cause) {

@@ -53,6 +53,18 @@ class LocalDiskTest {
     }
 
     @Test
+    void aDiskThatIsFullBelowTheCapGivesUpItsOldestCacheFilesOnce() {
+        List<CacheFile> cached = Stream.generate(disk::newCacheFile).limit(16).toList();
+        cached.forEach(file -> file.append(ByteBuffer.allocate(8192)));
+        long diskBytes = disk.cacheBytes();
+
+        disk.space().relieve(() -> diskBytes - disk.cacheBytes());
+        disk.space().relieve(() -> diskBytes - disk.cacheBytes());
+
+        assertThat(cached).filteredOn(CacheFile::isGone).containsExactly(cached.get(0), cached.get(1));
+    }
+
+    @Test
     void theAccountsBalanceAfterConcurrentUse() throws IOException {
         try (Cores cores = Cores.pool(1)) {
             cores.forEachBlocking(8, user -> {
