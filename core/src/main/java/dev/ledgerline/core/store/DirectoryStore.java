@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A store in a directory, local or shared. Each object is a file, published by a hard link (see {@link PendingFile}). */
 final class DirectoryStore implements Store {
+    private static final int FETCHED_PIECE_BYTES = 32 << 10;
+
     private static final int LONGEST_STEP_BYTES = 255;
 
     private final Folders folders;
@@ -83,6 +85,15 @@ final class DirectoryStore implements Store {
             distrust(name);
             requireAbsent("read", path(name), failure);
             throw CorruptException.missing(name);
+        }
+    }
+
+    /** Reads the range and drops it, which leaves it in the system's page cache. */
+    @Override
+    public void fetch(String name, long offset, long length) {
+        byte[] piece = new byte[(int) Math.min(length, FETCHED_PIECE_BYTES)];
+        for (long done = 0; done < length; done += piece.length) {
+            read(name, offset + done, piece, 0, (int) Math.min(piece.length, length - done));
         }
     }
 

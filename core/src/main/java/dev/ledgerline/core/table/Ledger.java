@@ -177,10 +177,6 @@ public final class Ledger implements AutoCloseable {
         return forEachTable(Chores::warm);
     }
 
-    boolean isRemote() {
-        return root.isRemote();
-    }
-
     void follow() {
         tables.values().forEach(table -> table.chores().follow());
     }

@@ -30,9 +30,7 @@ public final class Maintenance implements AutoCloseable {
         maintenance.loop("checkpoint", Duration.ofMillis(10), ledger::checkpointDue);
         maintenance.loop("compact-small", Duration.ofMillis(100), () -> ledger.compactDue(Compactor.Lane.SMALL));
         maintenance.loop("compact-large", Duration.ofMillis(500), () -> ledger.compactDue(Compactor.Lane.LARGE));
-        if (ledger.isRemote()) {
-            maintenance.loop("warm", Duration.ofMillis(50), ledger::warm);
-        }
+        maintenance.loop("warm", Duration.ofMillis(50), ledger::warm);
         maintenance.every("follow", Duration.ofMillis(250), ledger::follow);
         maintenance.every("watch", Duration.ofMillis(250), ledger::watch);
         maintenance.every("tend", Duration.ofMillis(500), ledger::tend);

@@ -10,6 +10,7 @@ import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,13 +20,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Copies from a remote store to the local disk, ahead of need, what plans and commits read at random: the paths,
- * filters and footers of the live runs. A plan of 600 scattered files would otherwise wait for 600 requests. One thread
- * at a time.
+ * Fetches, ahead of need, what plans and commits read at random: the paths, filters and footers of the live runs. From a
+ * remote store they go to the local disk, and from a directory to the page cache. A plan of 600 scattered files would
+ * otherwise wait for 600 requests or seeks. One thread at a time.
  */
 final class Warmer {
+    private static final Logger LOG = LoggerFactory.getLogger(Warmer.class);
+
     /** A generous guess at an entry with its share of the filter. */
     private static final int ENTRY_BYTES = 48;
 
@@ -54,7 +59,7 @@ final class Warmer {
             return false;
         }
         warmTasks.keySet().removeIf(id -> state.merge(id).isEmpty());
-        if (storage.platform().nanoTime() - nextListingNanos >= 0) {
+        if (storage.store().isRemote() && storage.platform().nanoTime() - nextListingNanos >= 0) {
             state.merges().forEach(merge -> warmResults(state, merge));
             nextListingNanos = storage.platform().nanoTime() + LIST_RESULTS_EVERY.toNanos();
         }
@@ -70,7 +75,12 @@ final class Warmer {
                 .min(Comparator.comparingInt(RunRef::rows));
         cold.ifPresent(run -> {
             warmRuns.add(run.id());
-            storage.runs().fetchEntries(run);
+            try {
+                storage.runs().fetchEntries(run);
+            } catch (CorruptException e) {
+                // It may have been cleaned up by now. Whoever needs the object deals with its loss.
+                LOG.debug("Not fetching ahead: {}", e.detail());
+            }
         });
         return cold.isPresent();
     }
