@@ -255,7 +255,7 @@ public final class TableClient {
         return transport.send(
                 TableRoutes.keyed(routes.write("POST", "/merges"), null)
                         .json(request)
-                        .unrepeatable(),
+                        .lengthy(),
                 MergeInfo.class);
     }
 

@@ -110,7 +110,7 @@ public record CommitRequest(
         return change.removes().isEmpty() ? "append" : "commit";
     }
 
-    private static long digestOf(String meaning) {
+    public static long digestOf(String meaning) {
         return HexFormat.fromHexDigitsToLong(KeySearch.hash(meaning), 0, 16);
     }
 }

@@ -2,6 +2,7 @@ package dev.ledgerline.core.merge;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.commit.CommitRequest;
@@ -15,8 +16,10 @@ import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +59,24 @@ public final class MergeDesk {
         return receipt == null ? null : receipt.version();
     }
 
+    /** Each attempt to open a merge stores its plan under an id of its own. Those of one key end alike. */
+    public static RunId newId(Storage storage, long bornSlot, MergeRequest request, @Nullable String key) {
+        RunId id = storage.newId(bornSlot);
+        if (key == null) {
+            return id;
+        }
+        CommitRequest.requireShort("Idempotency-Key", key);
+        String meaning = new String(Json.toBytes(List.of(key, request)), StandardCharsets.UTF_8);
+        return new RunId(bornSlot, id.high(), CommitRequest.digestOf(meaning));
+    }
+
+    /** The open merge that this attempt made, or else another with its key. */
+    public static Optional<Entry.MergeOpened> openedLike(TableState state, RunId attempt) {
+        return state.merges().stream()
+                .filter(merge -> merge.id().low() == attempt.low())
+                .findFirst();
+    }
+
     public static LedgerlineException notOpen(Object id) {
         return LedgerlineException.notFound(
                 "There is no open merge " + id + ". It may have been abandoned or have expired.");
@@ -63,7 +84,7 @@ public final class MergeDesk {
 
     public void open(Entry.MergeOpened merge) {
         table.sequencer().submit(draft -> {
-            if (draft.requireTable(table.name()).merge(merge.id()).isPresent()) {
+            if (openedLike(draft.requireTable(table.name()), merge.id()).isPresent()) {
                 return List.of();
             }
             TableLog.requireFresh(draft, merge.id().bornSlot());

@@ -44,8 +44,13 @@ public final class Merges {
     }
 
     public MergeInfo open(MergeRequest request) {
+        return open(request, null);
+    }
+
+    /** A repeat with the same key and request gives the merge that the first opened, for as long as that is open. */
+    public MergeInfo open(MergeRequest request, @Nullable String key) {
         requireValid(request);
-        RunId id = storage.newId(table.current().slot());
+        RunId id = MergeDesk.newId(storage, table.current().slot(), request, key);
         MergePlan plan = recovery.around(() -> {
             TableState head = table.current();
             long readVersion = Objects.requireNonNullElse(request.readVersion(), head.version());
@@ -59,7 +64,11 @@ public final class Merges {
         int tasks = plan.tasks().size();
         router.send(
                 new Request.OpenMerge(new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null)));
-        return info(id, plan, IntStream.range(0, tasks).boxed().toList(), null);
+        return recovery.around(() -> MergeDesk.openedLike(table.current(), id)
+                .filter(first -> !first.id().equals(id))
+                .map(this::info)
+                .orElseGet(
+                        () -> info(id, plan, IntStream.range(0, tasks).boxed().toList(), null)));
     }
 
     public MergeInfo get(String id) {

@@ -47,6 +47,19 @@ class MergeRulesTest {
         }
     }
 
+    @Test
+    void anOpeningRepeatedWithItsKeyGivesTheSameMerge() {
+        MergeRequest request = MergeRequest.of(PLANNED, 1);
+        MergeInfo first = merges().open(request, "key");
+        fixture.commit(Edit.add("later", 1_000_001));
+
+        assertThat(merges().open(request, "key")).isEqualTo(first);
+        assertThat(merges().list()).hasSize(1);
+        merges().open(request, "another key");
+        merges().open(MergeRequest.of("id = 2000000", 1), "key");
+        assertThat(merges().list()).hasSize(3);
+    }
+
     private String readyToCommit(MergeRequest request) {
         String id = merges().open(request).id();
         handIn(id, 0, REWRITE);

@@ -55,13 +55,9 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         requireWith(query, "isolation", "readVersion");
         requireWith(query, "app", "epoch");
         requireWith(query, "epoch", "app");
-        String key = exchange.header("Idempotency-Key");
-        if (key != null && key.isEmpty()) {
-            throw LedgerlineException.badRequest("The Idempotency-Key is empty. Give each commit a key of its own.");
-        }
         return new CommitOptions(
                 query.optionalNumber("version"),
-                key,
+                keyOf(exchange),
                 query.optionalNumber("readVersion"),
                 query.optionalText("where"),
                 isolation != null,
@@ -72,6 +68,14 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     }
 
     /** Alone, the first would promise a check that never happens. */
+    static @Nullable String keyOf(Exchange exchange) {
+        String key = exchange.header("Idempotency-Key");
+        if (key != null && key.isEmpty()) {
+            throw LedgerlineException.badRequest("The Idempotency-Key is empty. Give each write a key of its own.");
+        }
+        return key;
+    }
+
     private static void requireWith(Parameters query, String given, String needed) {
         if (query.optionalText(given) != null && query.optionalText(needed) == null) {
             throw LedgerlineException.badRequest("'" + given + "' has no effect without '" + needed + "'. Give both.");

@@ -33,7 +33,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         exchange.runWithJson(
                 lanes.heavy(),
                 MergeRequest.class,
-                request -> exchange.sendJson(201, merges(exchange).open(request)));
+                request -> exchange.sendJson(201, merges(exchange).open(request, CommitRoutes.keyOf(exchange))));
     }
 
     private void list(Exchange exchange) {
