@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
@@ -16,10 +17,12 @@ import dev.ledgerline.rows.rewrite.Optimize;
 import dev.ledgerline.rows.rewrite.OptimizeReport;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.rewrite.RewriteReport;
+import dev.ledgerline.rows.rewrite.Task;
 import dev.ledgerline.rows.source.TextOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -134,6 +137,26 @@ class RewriteTest {
                     .hasMessageContaining("Could not convert");
             assertThat(working).isNotDone();
         }
+        assertThat(table.describe().version()).isEqualTo(3);
+    }
+
+    @Test
+    void aCommandThatWaitsForWorkersEndsWithTheCauseWhenATaskKeepsFailing() {
+        String lost = cluster.livePaths("t").get(0);
+        cluster.store("t").delete(List.of(lost));
+        Future<?> delete =
+                threads.submit(() -> cluster.rows.delete("t", "id + 0 >= 0", new RewriteOptions(false, 1, true, null)));
+        Optional<Lease> lease = Optional.empty();
+        while (lease.isEmpty() && !delete.isDone()) {
+            lease = cluster.client.lease();
+        }
+        Lease task = lease.orElseThrow();
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThatThrownBy(() -> Task.carryOut(cluster.client, task)).hasMessageContaining(lost);
+        }
+
+        assertThatThrownBy(delete::get).hasMessageContaining("three times").hasMessageContaining(lost);
         assertThat(table.describe().version()).isEqualTo(3);
     }
 

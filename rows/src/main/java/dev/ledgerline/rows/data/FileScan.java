@@ -35,18 +35,30 @@ public final class FileScan {
         return "SELECT " + Sql.names(table.schema()) + " FROM (" + withFileNumbers(engine, table, files) + ")";
     }
 
+    /** Like {@link #of}, and quicker, for a caller that filters no row. */
+    public static String whole(Engine engine, TableDefinition table, List<LocalFile> files) {
+        return "SELECT " + Sql.names(table.schema()) + " FROM (" + scan(engine, table, files, false) + ")";
+    }
+
     public static String withFileNumbers(Engine engine, TableDefinition table, List<LocalFile> files) {
+        return scan(
+                engine,
+                table,
+                files,
+                !files.stream()
+                        .allMatch(file -> PartitionPaths.isOwn(file.entry().path())));
+    }
+
+    private static String scan(Engine engine, TableDefinition table, List<LocalFile> files, boolean distrustBounds) {
         if (files.isEmpty()) {
             String nulls = Sql.list(table.schema(), column -> as(Sql.cast("NULL", column.type()), column));
             return "SELECT %s, 0 AS %s WHERE false".formatted(nulls, FILE_NUMBER);
         }
-        boolean foreign = !files.stream()
-                .allMatch(file -> PartitionPaths.isOwn(file.entry().path()));
         StringJoiner columns = new StringJoiner(", ");
         for (int i = 0; i < table.schema().size(); i++) {
             Field column = table.schema().get(i);
             DataType type = column.type();
-            String stored = foreign && mayHaveUnorderedBounds(type) ? withoutBounds("c" + i) : "c" + i;
+            String stored = distrustBounds && mayHaveUnorderedBounds(type) ? withoutBounds("c" + i) : "c" + i;
             String value = table.partitionBy().contains(column.name())
                     ? partitionValue(engine, column, files)
                     : Reshape.RENAME.value(stored, Types.physical(type), Types.plain(type), column.name());

@@ -82,8 +82,7 @@ public final class FileWriter {
         if (table.partitionBy().isEmpty()) {
             options.add("WRITE_EMPTY_FILE false");
         } else {
-            // DuckDB names folders after the values, which fails for long ones and confuses null with 'NULL'.
-            columns += ", sha256(to_json([%s])::VARCHAR) AS %s".formatted(partitionTexts(), PARTITION_KEY);
+            columns += ", " + partitionKey() + " AS " + PARTITION_KEY;
             options.add("PARTITION_BY (" + PARTITION_KEY + ")");
         }
 
@@ -103,7 +102,14 @@ public final class FileWriter {
         return Reshape.RENAME.value(checked(column, table), Types.plain(type), Types.physical(type), column.name());
     }
 
-    private String partitionTexts() {
-        return Sql.list(table.partitionColumns(), column -> ValueText.of(Sql.name(column.name()), column.type()));
+    /** DuckDB names folders after the values, which fails for long ones and confuses null with the text 'NULL'. */
+    private String partitionKey() {
+        List<Field> columns = table.partitionColumns();
+        DataType first = columns.get(0).type();
+        if (columns.size() == 1 && (first == Primitive.DATE || Types.isWhole(first))) {
+            return Sql.name(columns.get(0).name());
+        }
+        return "sha256(to_json([%s])::VARCHAR)"
+                .formatted(Sql.list(columns, column -> ValueText.of(Sql.name(column.name()), column.type())));
     }
 }

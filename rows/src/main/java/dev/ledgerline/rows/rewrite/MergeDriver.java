@@ -121,6 +121,12 @@ final class MergeDriver {
                 !missing.isEmpty();
                 missing = missingTasks(opened, staging)) {
             if (options.workersOnly()) {
+                String stuck = staging.stuck();
+                if (stuck != null) {
+                    throw new LedgerlineException(
+                            ErrorCode.INTERNAL,
+                            "Workers have failed one task three times. Nothing was changed. " + stuck);
+                }
                 pause(POLL);
                 continue;
             }

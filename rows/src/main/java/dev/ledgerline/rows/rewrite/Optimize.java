@@ -102,7 +102,7 @@ public final class Optimize {
 
     private NewFiles rewrite(List<DataFile> files) {
         try (Engine engine = Engine.open()) {
-            String rows = FileScan.of(engine, read.definition(), folder.fetch(files, engine.scratch()));
+            String rows = FileScan.whole(engine, read.definition(), folder.fetch(files, engine.scratch()));
             List<LocalFile> written = new FileWriter(engine, read.definition(), 2 * targetBytes).write(rows);
             return new NewFiles(folder, read.id(), written);
         }

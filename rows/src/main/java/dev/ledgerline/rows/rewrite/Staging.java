@@ -17,6 +17,8 @@ final class Staging {
     static final String FOLDER = "_staging/";
     private static final String LISTING = "files-";
     private static final String FAILURE = "failure";
+    private static final String STUCK = "stuck";
+    private static final int SETBACKS_FORGIVEN = 2;
 
     private final Store store;
     private final String prefix;
@@ -57,7 +59,27 @@ final class Staging {
 
     @Nullable
     String failure() {
-        byte[] detail = get(FAILURE);
+        return text(FAILURE);
+    }
+
+    /** Counts an attempt that failed for a reason that may pass, or may be this worker's alone. */
+    void reportSetback(int task, String detail) {
+        for (int earlier = 0; earlier < SETBACKS_FORGIVEN; earlier++) {
+            if (store.create(prefix + "setback-" + task + "-" + earlier, ByteBuffer.allocate(0))) {
+                return;
+            }
+        }
+        put(STUCK, detail.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Why some task keeps failing, if one does. */
+    @Nullable
+    String stuck() {
+        return text(STUCK);
+    }
+
+    private @Nullable String text(String note) {
+        byte[] detail = get(note);
         return detail == null ? null : new String(detail, StandardCharsets.UTF_8);
     }
 

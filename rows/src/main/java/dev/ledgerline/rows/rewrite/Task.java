@@ -83,17 +83,20 @@ public final class Task {
         if (info == null || !info.missingTasks().contains(lease.task())) {
             return;
         }
-        TableInfo read = table.describe(At.version(info.readVersion()));
         try {
+            TableInfo read = table.describe(At.version(info.readVersion()));
             run(table, read, info, Work.of(Objects.requireNonNull(lease.work())), lease.task());
         } catch (LedgerlineException e) {
             MergeInfo now = Sweep.describe(table, lease.id());
             if (now == null || !now.state().equals(MergeInfo.OPEN)) {
                 return; // Others finished first, and the source has been swept away.
             }
+            Staging staging = new Staging(new TableFolder(table.describe().location()).store(), info.id());
             if (e.code() == ErrorCode.BAD_REQUEST) {
-                new Staging(new TableFolder(read.location()).store(), info.id()).reportFailure(e.detail());
+                staging.reportFailure(e.detail());
                 merge.abandon();
+            } else if (e.code().status() != ErrorCode.BUSY.status()) {
+                staging.reportSetback(lease.task(), e.detail());
             }
             throw e;
         }

@@ -97,7 +97,8 @@ public record Source(String select, List<Field> columns) {
     /** The column that a user named, in any letter case. */
     public static Field column(TableDefinition table, String name) {
         return find(table, name)
-                .orElseThrow(() -> LedgerlineException.badRequest("In the options, " + unknownColumn(name, table)));
+                .orElseThrow(() ->
+                        LedgerlineException.badRequest("An option names a column, but " + unknownColumn(name, table)));
     }
 
     /** The column that a file means: {@code Shipment ID} is {@code shipment_id}, unless that could be another too. */

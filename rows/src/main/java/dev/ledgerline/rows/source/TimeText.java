@@ -67,6 +67,10 @@ final class TimeText {
     }
 
     private static @Nullable Moment parseStandard(String text) {
+        Moment iso = IsoTime.parse(text);
+        if (iso != null) {
+            return iso;
+        }
         Matcher date = YEAR_FIRST.matcher(text);
         if (date.lookingAt()) {
             return withClock(LocalDate.of(number(date, 1), number(date, 3), number(date, 4)), text, date.end());
