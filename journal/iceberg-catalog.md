@@ -47,5 +47,26 @@ Giving every field and element an id would have had to agree between the catalog
 Writing none was less code: exports map by name, and the Spark connector never wrote any. It also made arrays and maps in
 new files readable. Ids that the catalog makes up for such a table now start at 2^30.
 
-Not solved: arrays and maps in the files that Delta wrote fail with an error, since their elements have no ids. And a
-coordinator never opens a data file, so only `append --register` can refuse the ids of another table.
+Not solved: arrays and maps in the files that Delta wrote fail with an error, since their elements have no ids.
+
+### Files that others wrote
+
+A commit never opens a data file, so foreign ids reached Iceberg unchecked. With `a = 10, b = 20` in such a file, Spark
+gave `20, 10` for swapped ids, two nulls for unknown ones, and `10, null` where only `a` had an id. A file with no ids
+that spelled `b` as `B` gave `10, null` too, since the name mapping is exact.
+
+| Option | Why not, or why |
+| --- | --- |
+| Give the catalog's columns ids that no file has | Swapped values become nulls, as silently |
+| Mark columns as required, so that a miss throws | They may hold nulls, and an added column is rightly missing |
+| Check at commit or import | Opens every file of a 60M-file table whether or not Iceberg ever reads it, and misses the tables that exist. A column added later can also claim an id that was harmless |
+| Check the files of each page as it is planned | Chosen. The client is about to open the same footers |
+
+Rows that passed are remembered as a bitmap for each run, in the bounded cache. Planning 100,001 files in a directory in
+memory took 0.96 s the first time and 0.10 s afterwards. On S3 the first time costs a request a file, 16 at once; that
+was not measured. A file that is absent or no Parquet passes, since the client fails on it by itself.
+
+Reading the source showed one more: `IcebergGenerics` passes no name mapping, and numbers a file's columns by position.
+With ids given depth first, the columns after a struct read as their neighbours. A column's id is now its position. That
+reader is still wrong for a file without ids that lacks a column in the middle. No check can close this, since its
+requests are those of Spark, which reads the same file rightly.

@@ -34,6 +34,16 @@ Letting DuckDB write the 100,000 files with one `PARTITION_BY` failed: 15,000 in
 
 Not done: `count(*)` could come from the statistics, and vacuum deletes on one thread.
 
+## Registering without DuckDB
+
+On eight cores the same step took 12.3 s against DuckDB's 4.8. DuckDB opened each file twice, for its schema and for its statistics, and its one pass alone is the peer's whole time.
+So footers are now read once in Java, and DuckDB interprets one file for each distinct schema: 5.1 and 5.0 s in two runs, against 4.9 and 4.8. Parquet's generated classes
+would have been less code, but version 1.16 drops the count of NaNs, without which no `double` has a maximum. Of what is left, footers, finding the files and the commit take 1.0 to 1.4 s each.
+
+Appending 1M CSV rows is still slow. Of 2.45 s, the one thread that splits the text took 1.4 and writing 0.6; the converting threads spent 2.1 core-seconds in the patterns for dates.
+A shortcut for ISO times, and no SHA-256 for a plain partition key, moved the median of ten warm appends from 1.77 s to 1.49. A single cold run in `bench rows` shows no gain (2.36 s, then 2.85; DuckDB 0.6 to 0.7).
+Splitting in parallel would need to know where a row starts, and a quote inside an unquoted field defeats counting quotes. It was not built.
+
 ## Pushdown that cannot be wrong
 
 Walking the syntax tree would mean restating when a filter may pass an outer join, a window, a limit or an alias. DuckDB already knows, so the query is planned over empty stand-ins and
@@ -56,3 +66,15 @@ A last task that waits for the others would hold its worker, perhaps the only on
 A task lists its files before storing them, and a sweep after the merge deletes those that the commit did not add. Two of three long random runs still found a file left over: a slow worker
 had listed it, the sweep had found nothing there and dropped the list, and then the file arrived. A list whose files have not all been seen is now kept for an hour.
 No run had a wrong row, in 614 versions and 171 kills.
+
+## Files of a killed append
+
+| Option | Flaw |
+| --- | --- |
+| List the folder, and delete old files that no version names | Deletes what a user has stored and not yet committed, and costs as much as the table |
+| Writer and sweeper race to create a verdict in the store | A writer that dies after winning leaves its files for ever, and that is just what happens while coordinators are down |
+| The sweeper commits under the writer's idempotency key | Takes a version, and keys expire |
+| Notes name the candidates, and vacuum's claim in the log decides | Chosen. The sequencer already refuses a claim on a path in use, and an add of a claimed path |
+
+The claim has to stay for good, since a commit can arrive at any time. To keep commits from probing one more run for each such vacuum, a new claim takes in the spent ones.
+No stored format changed. Spark's tasks write no notes, so their orphans remain.

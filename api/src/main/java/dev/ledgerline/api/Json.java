@@ -20,6 +20,7 @@ import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The one JSON configuration of requests, replies and stored records. Times and periods are ISO 8601 text. */
@@ -53,6 +54,8 @@ public final class Json {
                     .maxTokenCount(MAX_REQUEST_TOKENS)
                     .build())
             .build();
+
+    private static final Pattern PARSER_ADVICE = Pattern.compile("(?s)(: enable `| \\(not recognized as one since).*");
 
     private Json() {}
 
@@ -122,7 +125,12 @@ public final class Json {
                     ? "the body must be one JSON object."
                     : "\"" + pathOf(mismatch) + "\" has the wrong kind of value.";
         }
-        return "the JSON is malformed. " + failure.getOriginalMessage();
+        return "the JSON is malformed. " + problemOf(failure);
+    }
+
+    /** The parser's complaint, without its advice to programmers about features to turn on. */
+    public static String problemOf(JsonProcessingException failure) {
+        return PARSER_ADVICE.matcher(failure.getOriginalMessage()).replaceFirst("");
     }
 
     private static String pathOf(JsonMappingException failure) {

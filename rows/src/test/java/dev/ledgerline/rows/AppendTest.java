@@ -125,6 +125,13 @@ class AppendTest {
     }
 
     @Test
+    void malformedJsonIsRefusedInWordsForUsers() {
+        assertThatThrownBy(() -> cluster.append("t", "{\"id\":1}\n// a comment\n"))
+                .hasMessageContaining("comment")
+                .hasMessageNotContaining("Feature");
+    }
+
+    @Test
     void textOptionsSayHowAFileIsSpelled() {
         TextOptions european = new TextOptions(null, "dd/MM/yyyy", true, "-");
 

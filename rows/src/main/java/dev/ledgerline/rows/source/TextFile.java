@@ -3,6 +3,7 @@ package dev.ledgerline.rows.source;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import java.io.BufferedInputStream;
 import java.io.CharConversionException;
@@ -38,7 +39,7 @@ abstract class TextFile {
             throw LedgerlineException.badRequest("%s is not %s text. Name its encoding, as in --encoding windows-1252."
                     .formatted(path, options.encoding() == null ? "UTF-8" : options.encoding()));
         } catch (JsonProcessingException e) {
-            String problem = e.getOriginalMessage().lines().findFirst().orElse("");
+            String problem = Json.problemOf(e).lines().findFirst().orElse("");
             boolean encoding = problem.startsWith("Invalid UTF-8");
             throw refusal(problem + (encoding ? ". Name the encoding, as in --encoding windows-1252." : "."));
         } catch (IOException e) {
