@@ -71,7 +71,8 @@ final class StoredBound {
 
     /** Files with nanoseconds are copied, never registered. */
     private static ChronoUnit unitOf(SchemaElement stored) {
-        boolean millis = stored.isSetLogicalType() && stored.getLogicalType().isSetTIMESTAMP()
+        boolean hasUnit = stored.isSetLogicalType() && stored.getLogicalType().isSetTIMESTAMP();
+        boolean millis = hasUnit
                 ? stored.getLogicalType().getTIMESTAMP().getUnit().isSetMILLIS()
                 : stored.getConverted_type() == ConvertedType.TIMESTAMP_MILLIS;
         return millis ? ChronoUnit.MILLIS : ChronoUnit.MICROS;

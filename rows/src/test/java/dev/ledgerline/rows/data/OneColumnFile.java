@@ -53,7 +53,7 @@ final class OneColumnFile {
         page.writeTo(file);
 
         int end = file.size();
-        long bytes = end - MAGIC.length;
+        int bytes = end - MAGIC.length;
         ColumnMetaData chunk = new ColumnMetaData(
                         column.getType(),
                         List.of(Encoding.PLAIN),
