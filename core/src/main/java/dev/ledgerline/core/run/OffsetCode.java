@@ -37,7 +37,7 @@ final class OffsetCode {
         int start = step * STEP_BYTES;
         int count = Math.min(STEP_BYTES, length - start);
         long bytes =
-                Long.reverseBytes(ShortBytes.firstWord(path, start, count)) >>> (Long.BYTES - STEP_BYTES) * Byte.SIZE;
-        return ((long) (STEPS - step) << STEP_BYTES * Byte.SIZE | bytes) << COUNT_BITS | count;
+                Long.reverseBytes(ShortBytes.firstWord(path, start, count)) >>> ((Long.BYTES - STEP_BYTES) * Byte.SIZE);
+        return ((long) (STEPS - step) << (STEP_BYTES * Byte.SIZE) | bytes) << COUNT_BITS | count;
     }
 }

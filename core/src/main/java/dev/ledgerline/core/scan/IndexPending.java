@@ -10,7 +10,7 @@ public final class IndexPending extends LedgerlineException {
 
     private final transient CompletableFuture<Void> built;
 
-    IndexPending(CompletableFuture<Void> built) {
+    public IndexPending(CompletableFuture<Void> built) {
         super(
                 ErrorCode.BUSY,
                 "Many plans are waiting for the first index of a column in this condition."

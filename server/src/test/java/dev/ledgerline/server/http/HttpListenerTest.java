@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.scan.IndexPending;
 import dev.ledgerline.server.Reply;
 import dev.ledgerline.server.Served;
 import dev.ledgerline.server.Wire;
@@ -30,6 +31,7 @@ class HttpListenerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, admission, new RequestMetrics());
     private final CompletableFuture<Void> released = new CompletableFuture<>();
     private final AtomicInteger openSources = new AtomicInteger();
+    private final AtomicInteger postponed = new AtomicInteger();
     private final List<Wire> wires = new ArrayList<>();
 
     @BeforeEach
@@ -37,6 +39,7 @@ class HttpListenerTest {
         List<Route> routes = List.of(
                 Route.of("probe", "GET /probe", Role.ANYONE, Exchange::sendNoContent),
                 Route.of("hang", "GET /hang/{lane}/{table}", Role.ANYONE, this::hang),
+                Route.of("postpone", "GET /postpone", Role.ANYONE, this::postpone),
                 Route.of("list", "GET /list?pieces", Role.ANYONE, this::listThenFail));
         listener.serve(new Site(routes, (exchange, role) -> {}, path -> Problem.PROBLEM_JSON));
     }
@@ -77,6 +80,20 @@ class HttpListenerTest {
     }
 
     @Test
+    void plansThatWaitForAnIndexHoldNoPlaceAndAreRunAgainWhenItIsBuilt() {
+        int plans = 3 * admission.reads().places();
+        for (int i = 0; i < plans; i++) {
+            get("/postpone");
+        }
+        Served.await(
+                "all have left the lane",
+                () -> postponed.get() == plans && admission.reads().running() == 0);
+
+        released.complete(null);
+        wires.forEach(wire -> wire.reply().expect(204));
+    }
+
+    @Test
     void idleConnectionsMakeRoomAtTheLimit() {
         for (int i = 0; i < admission.maxConnections() + 50; i++) {
             wires.add(new Wire("http://127.0.0.1:" + listener.port()));
@@ -108,6 +125,16 @@ class HttpListenerTest {
     private void hang(Exchange exchange) {
         exchange.runIn(admission.lanes().get((int) exchange.path().number("lane")), () -> {
             released.join();
+            exchange.sendNoContent();
+        });
+    }
+
+    private void postpone(Exchange exchange) {
+        exchange.runIn(admission.reads(), () -> {
+            if (!released.isDone()) {
+                postponed.incrementAndGet();
+                throw new IndexPending(released);
+            }
             exchange.sendNoContent();
         });
     }

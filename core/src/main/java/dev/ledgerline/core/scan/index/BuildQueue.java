@@ -113,6 +113,11 @@ final class BuildQueue {
         retiring--;
     }
 
+    /** The next request hires another. */
+    synchronized void builderDied() {
+        builders--;
+    }
+
     synchronized boolean isIdle() {
         return pendingJobs.isEmpty() && builders + retiring == 0;
     }

@@ -143,6 +143,10 @@ public final class Indexer implements AutoCloseable {
             }
             try {
                 build(job, workspace);
+            } catch (Error fatal) {
+                workspace.close();
+                queue.builderDied();
+                throw fatal;
             } finally {
                 queue.finished(job);
             }

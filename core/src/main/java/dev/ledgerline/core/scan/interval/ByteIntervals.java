@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Intervals of byte keys, end after end in one array. Each end starts with a tag, which orders the open ones. */
-@SuppressWarnings("ByteBufferBackingArray") // Pages lie in buffers that were allocated whole.
 final class ByteIntervals extends Intervals {
     static final byte OPEN_LOW = 0;
     static final byte KEY = 1;
@@ -20,10 +19,9 @@ final class ByteIntervals extends Intervals {
     /** Assumed until keys have been seen. If they are longer, fewer intervals fit. */
     private static final int TYPICAL_KEY_BYTES = 20;
 
-    private byte[] data = {};
-    private int[] starts = {0};
-    private long[] lengths = {};
-    private long[] sharedLengths = {};
+    byte[] data = {};
+    int[] starts = {0};
+    private final ByteIntervalCodec codec = new ByteIntervalCodec();
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only warm the cache.
     private int touched;
@@ -46,7 +44,7 @@ final class ByteIntervals extends Intervals {
 
     @Override
     public long retainedBytes() {
-        return 96L + data.length + (long) starts.length * Integer.BYTES + 2L * lengths.length * Long.BYTES;
+        return 96L + data.length + (long) starts.length * Integer.BYTES + codec.retainedBytes();
     }
 
     @Override
@@ -179,7 +177,7 @@ final class ByteIntervals extends Intervals {
         return best;
     }
 
-    private int sharedByEveryOther(int first) {
+    int sharedByEveryOther(int first) {
         int shared = length(first);
         for (int end = first + 2; end < 2 * size; end += 2) {
             if (!startsLike(end, first, shared)) {
@@ -264,73 +262,35 @@ final class ByteIntervals extends Intervals {
 
     @Override
     public int mostEncodedBytes() {
-        return Integer.BYTES + PackedLongs.mostBytes(2 * size) + PackedLongs.mostBytes(size) + 2 * usedBytes();
+        return ByteIntervalCodec.mostBytes(size, usedBytes());
     }
 
-    /** Leaves out of each low what all lows start with, and out of each high what it shares with its low. */
     @Override
     public void writeTo(ByteBuffer out) {
-        makeRoomForLengths(size);
-        int prefix = size == 0 ? 0 : sharedByEveryOther(0);
-        out.putInt(prefix).put(data, 0, prefix);
-        for (int i = 0; i < size; i++) {
-            lengths[2 * i] = length(2 * i);
-            lengths[2 * i + 1] = length(2 * i + 1);
-            sharedLengths[i] = sharedBytes(2 * i, 2 * i + 1);
-        }
-        PackedLongs.write(lengths, 2 * size, out);
-        PackedLongs.write(sharedLengths, size, out);
-        out.position(writeRests(prefix, out.array(), out.position()));
-    }
-
-    private int writeRests(int prefix, byte[] out, int start) {
-        int at = start;
-        for (int end = 0; end < 2 * size; end++) {
-            int shared = (end & 1) == 0 ? prefix : (int) sharedLengths[end >> 1];
-            ShortBytes.append(data, starts[end] + shared, out, at, length(end) - shared);
-            at += length(end) - shared;
-        }
-        return at;
+        codec.write(this, out);
     }
 
     @Override
     public void readFrom(ByteBuffer in, int count) {
+        codec.read(in, count, this);
+    }
+
+    /** Replaces the content by {@code count} intervals with ends of these lengths, which the caller then fills. */
+    void layOut(long[] lengths, int count, int spareBytes) {
         size = 0;
         makeRoom(count);
-        makeRoomForLengths(count);
-        int prefix = in.getInt();
-        int prefixStart = in.position();
-        PackedLongs.read(in.position(prefixStart + prefix), 2 * count, lengths);
-        PackedLongs.read(in, count, sharedLengths);
         for (int end = 0; end < 2 * count; end++) {
             starts[end + 1] = starts[end] + (int) lengths[end];
         }
         size = count;
-        makeRoomForBytes(usedBytes() + prefix);
-        in.position(readRests(in.array(), prefixStart, prefix, in.position()));
+        makeRoomForBytes(usedBytes() + spareBytes);
     }
 
-    private int readRests(byte[] in, int prefixStart, int prefix, int start) {
-        int from = start;
-        for (int low = 0; low < 2 * size; low += 2) {
-            int shared = (int) sharedLengths[low >> 1];
-            int highRest = from + length(low) - prefix;
-            ShortBytes.append(in, prefixStart, data, starts[low], prefix);
-            ShortBytes.append(in, from, data, starts[low] + prefix, length(low) - prefix);
-            // From the page again: reading back what has just been written in pieces would stall the processor.
-            ShortBytes.append(in, prefixStart, data, starts[low + 1], prefix);
-            ShortBytes.append(in, from, data, starts[low + 1] + prefix, Math.max(0, shared - prefix));
-            ShortBytes.append(in, highRest, data, starts[low + 1] + shared, length(low + 1) - shared);
-            from = highRest + length(low + 1) - shared;
-        }
-        return from;
-    }
-
-    private int sharedBytes(int end, int otherEnd) {
+    int sharedBytes(int end, int otherEnd) {
         return ShortBytes.sharedPrefix(data, starts[end], length(end), data, starts[otherEnd], length(otherEnd));
     }
 
-    private int length(int end) {
+    int length(int end) {
         return starts[end + 1] - starts[end];
     }
 
@@ -355,13 +315,6 @@ final class ByteIntervals extends Intervals {
     private void makeRoom(int more) {
         if (2 * (size + more) >= starts.length) {
             starts = Arrays.copyOf(starts, Math.max(2 * (size + more) + 1, starts.length + (starts.length >> 1)));
-        }
-    }
-
-    private void makeRoomForLengths(int count) {
-        if (count > sharedLengths.length) {
-            lengths = new long[2 * count];
-            sharedLengths = new long[count];
         }
     }
 }
