@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Periods;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.util.Map;
 import java.util.Set;
@@ -51,7 +52,7 @@ final class Definitions {
     static Map<String, String> properties(TableDefinition table) {
         return Map.of(
                 RETENTION,
-                Json.mapper().convertValue(table.retention(), String.class),
+                Periods.text(table.retention()),
                 CHECKPOINT_INTERVAL,
                 String.valueOf(table.checkpointInterval()));
     }

@@ -9,6 +9,7 @@ import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Resources;
@@ -43,7 +44,7 @@ final class TableStore {
     TableStore(TableRef table) {
         this.table = table;
         this.folder = Stores.open(table.location());
-        this.runs = new Runs(folder.under("_ledgerline"), Shared.RESOURCES);
+        this.runs = new Runs(folder.under(Storage.FOLDER), Shared.RESOURCES);
     }
 
     /** Copies a data file in, durably. */

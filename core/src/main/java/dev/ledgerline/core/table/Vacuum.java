@@ -29,6 +29,7 @@ import java.util.function.Consumer;
  * first, so a vacuum that is paused for any time cannot delete a file that was added again. Thread-safe.
  */
 public final class Vacuum {
+    private static final String METADATA_FOLDER = Storage.FOLDER + "/";
     private static final long RECORDS_PER_ROUND = 1 << 24;
     private static final int DELETES_AT_ONCE = 1000;
     private static final int BATCHES_AT_ONCE = 8;
@@ -51,6 +52,14 @@ public final class Vacuum {
     /** Tells {@code deleted} of each path once its file is gone, or in a dry run, of each that would go. */
     public VacuumReport run(boolean dryRun, Consumer<String> deleted) {
         return new Pass(dryRun, deleted).run();
+    }
+
+    /**
+     * A commit may name a file that no store can hold, which must not stop every later vacuum. And where the file
+     * system ignores letter case, it may name an object of the log.
+     */
+    private static boolean isDataFile(String path) {
+        return Names.isValid(path) && !path.regionMatches(true, 0, METADATA_FOLDER, 0, METADATA_FOLDER.length());
     }
 
     private final class Pass {
@@ -103,14 +112,7 @@ public final class Vacuum {
             List<DatedRun> left = state.layout().removals().stream()
                     .filter(run -> !done.contains(run.id()))
                     .toList();
-            long readByMerges = state.merges().stream()
-                    .mapToLong(Entry.MergeOpened::readVersion)
-                    .min()
-                    .orElse(Long.MAX_VALUE);
-            List<DatedRun> expired = left.stream()
-                    .filter(run -> run.hasExpired(state.definition().retention(), startMillis)
-                            && run.newestVersion() <= readByMerges)
-                    .toList();
+            List<DatedRun> expired = expired(left, state);
             if (expired.isEmpty()) {
                 return false;
             }
@@ -138,6 +140,18 @@ public final class Vacuum {
             return true;
         }
 
+        /** Those that neither retention nor an open merge needs. */
+        private List<DatedRun> expired(List<DatedRun> records, TableState state) {
+            long readByMerges = state.merges().stream()
+                    .mapToLong(Entry.MergeOpened::readVersion)
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+            return records.stream()
+                    .filter(run -> run.hasExpired(state.definition().retention(), startMillis)
+                            && run.newestVersion() <= readByMerges)
+                    .toList();
+        }
+
         private void finish(RunRef claim) {
             delete(MaskedRun.whole(storage.runs().open(claim)));
             if (!dryRun) {
@@ -159,8 +173,7 @@ public final class Vacuum {
 
         private void flush(List<String> paths) {
             if (!dryRun) {
-                // A commit may name a file that no store can hold, which must not stop every later vacuum.
-                deleteSideBySide(paths.stream().filter(Names::isValid).toList());
+                deleteSideBySide(paths.stream().filter(Vacuum::isDataFile).toList());
             }
             paths.forEach(deleted);
             files += paths.size();

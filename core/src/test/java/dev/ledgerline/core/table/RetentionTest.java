@@ -119,6 +119,23 @@ class RetentionTest {
     }
 
     @Test
+    void vacuumDeletesNothingThatIsUnderTheLogsFolderInAnyLetterCase() {
+        try (TableFixture fixture = new TableFixture(3, SHORT)) {
+            for (String path : List.of("_Ledgerline/log/0", "_Ledgerline2/data")) {
+                fixture.store.create("t/" + path, ByteBuffer.allocate(1));
+                fixture.commit(Model.Edit.add(path, 1));
+                fixture.commit(Model.Edit.remove(path));
+            }
+            fixture.clock.advance(Duration.ofMinutes(31));
+
+            fixture.table().vacuum().run(false, path -> {});
+
+            assertThat(fixture.store.read("t/_Ledgerline/log/0")).isNotNull();
+            assertThat(fixture.store.read("t/_Ledgerline2/data")).isNull();
+        }
+    }
+
+    @Test
     void aPathThatNoStoreCanHoldDoesNotStopVacuum() {
         try (TableFixture fixture = new TableFixture(3, SHORT)) {
             fixture.store.create("t/real", ByteBuffer.allocate(1));

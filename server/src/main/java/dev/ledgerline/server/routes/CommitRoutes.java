@@ -67,7 +67,6 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 query.optionalNumber("epoch"));
     }
 
-    /** Alone, the first would promise a check that never happens. */
     static @Nullable String keyOf(Exchange exchange) {
         String key = exchange.header("Idempotency-Key");
         if (key != null && key.isEmpty()) {
@@ -76,6 +75,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         return key;
     }
 
+    /** Alone, the first would promise a check that never happens. */
     private static void requireWith(Parameters query, String given, String needed) {
         if (query.optionalText(given) != null && query.optionalText(needed) == null) {
             throw LedgerlineException.badRequest("'" + given + "' has no effect without '" + needed + "'. Give both.");
