@@ -25,6 +25,10 @@ final class CachedObject {
     /** The object has no byte from here on. */
     private volatile long end = CACHEABLE_BYTES;
 
+    // The chunks that the latest reads have passed through in a row. A race only spoils a guess.
+    private int stretchFirst;
+    private int stretchLast = -1;
+
     CachedObject(CacheFile file) {
         this.file = file;
     }
@@ -53,6 +57,22 @@ final class CachedObject {
 
     boolean lacks(int chunk) {
         return stateOf(chunk) == ABSENT && (long) chunk * CHUNK_BYTES < end;
+    }
+
+    /**
+     * If this read enters a new chunk, returns how many the reader has just passed through, and otherwise 0. What is
+     * merely present does not count: reads among the paths would then pull in the statistics behind them.
+     */
+    int noteRead(int first, int last) {
+        int before = stretchLast;
+        if (first == before && last == before) {
+            return 0;
+        }
+        if (first != before && first != before + 1) {
+            stretchFirst = first;
+        }
+        stretchLast = last;
+        return last - stretchFirst;
     }
 
     /** Returns false if any of the range is not here. */

@@ -35,6 +35,9 @@ final class RangeCache {
     private static final int LONGEST_WINDOW_CHUNKS = 32;
     private static final int READ_AHEAD_THREADS = 16;
 
+    /** Fewer in a row are as likely to be one column's minimum and maximum as a sequential reader. */
+    private static final int SEQUENTIAL_FROM_CHUNKS = 3;
+
     /** With the other threads that wait for S3, these still leave connections for commits. */
     private static final int FETCHING_THREADS = 40;
 
@@ -99,18 +102,16 @@ final class RangeCache {
         CachedObject object = objectFor(key);
         int first = chunkOf(offset);
         int last = chunkOf(offset + length - 1);
+        int behind = object.noteRead(first, last);
         if (object.read(offset, into, at, length)) {
-            // A sequential reader's window moves on when it enters a chunk.
-            if (offset % CHUNK_BYTES == 0 || last > first) {
-                followReader(key, object, last);
-            }
+            followReader(key, object, last, behind);
             return true;
         }
         if (!hasRoom()) {
             return false;
         }
         fetchInBackground(key, object, first + CHUNKS_PER_REQUEST, last + 1);
-        followReader(key, object, last);
+        followReader(key, object, last, behind);
         for (int chunk = first; chunk <= last; chunk++) {
             fetch(key, object, chunk, Math.min(CHUNKS_PER_REQUEST, last + 1 - chunk));
             object.awaitFetch(chunk);
@@ -189,14 +190,10 @@ final class RangeCache {
         return disk.capBytes() - disk.usedBytes() + disk.cacheBytes() > 2L * CHUNKS_PER_REQUEST * CHUNK_BYTES;
     }
 
-    private void followReader(String key, CachedObject object, int current) {
-        int behind = 0;
-        while (behind < LONGEST_WINDOW_CHUNKS && object.has(current - 1 - behind)) {
-            behind++;
-        }
-        // Two neighbours are as likely to be one column's minimum and maximum as a sequential reader.
-        if (behind >= 2) {
-            int windowEnd = (current + behind + CHUNKS_PER_REQUEST) / CHUNKS_PER_REQUEST * CHUNKS_PER_REQUEST;
+    private void followReader(String key, CachedObject object, int current, int behind) {
+        if (behind >= SEQUENTIAL_FROM_CHUNKS) {
+            int ahead = Math.min(behind, LONGEST_WINDOW_CHUNKS);
+            int windowEnd = (current + ahead + CHUNKS_PER_REQUEST) / CHUNKS_PER_REQUEST * CHUNKS_PER_REQUEST;
             fetchInBackground(key, object, current + 1, windowEnd);
         }
     }

@@ -73,6 +73,21 @@ class RangeCacheTest {
     }
 
     @Test
+    void scatteredReadsAmongPresentChunksFetchNothingBeyondThem() {
+        bucket.store.fetch("part", 0, 8L * CHUNK_BYTES);
+        for (int chunk : new int[] {7, 3, 6, 1, 5, 2}) {
+            assertReads("part", chunk * CHUNK_BYTES - 500, 1000);
+        }
+        // Any guess would have been queued by now, ahead of this.
+        bucket.direct.create("later", ByteBuffer.wrap(CONTENT));
+        assertReads("later", 0, CONTENT.length);
+
+        assertThat(bucket.relay.requests())
+                .filteredOn(head -> head.startsWith("GET") && head.contains("/part "))
+                .hasSize(1);
+    }
+
+    @Test
     void anAnnouncedRangeIsFetchedWithoutAReader() {
         bucket.store.readAhead("part", 0, CONTENT.length);
 
