@@ -19,6 +19,7 @@ import java.util.List;
     @JsonSubTypes.Type(Event.Wait.class),
     @JsonSubTypes.Type(Event.Fault.class),
     @JsonSubTypes.Type(Event.Usage.class),
+    @JsonSubTypes.Type(Event.Reopened.class),
     @JsonSubTypes.Type(Event.Malformed.class),
     @JsonSubTypes.Type(Event.Assembled.class),
     @JsonSubTypes.Type(Event.Reached.class),
@@ -40,6 +41,9 @@ public sealed interface Event {
 
     record Merge(String id, long readVersion, Condition condition, boolean serializable, int tasks, long files)
             implements Event {}
+
+    /** The id that came back when the request that had opened a merge was repeated with its key. */
+    record Reopened(String id, String idOfRepeat) implements Event {}
 
     /** The paths that a vacuum said it had deleted. */
     record Vacuumed(long start, long end, List<String> paths) implements Event {}

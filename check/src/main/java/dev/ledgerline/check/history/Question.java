@@ -27,6 +27,7 @@ public record Question(Kind kind, String subject, int task, long version, Condit
         /** Changes that stop at a given version. */
         PAST_CHANGES,
         OPEN_MERGE,
+        REOPEN_MERGE,
         LIST_MERGES,
         READ_TASK,
         PUT_RESULT,

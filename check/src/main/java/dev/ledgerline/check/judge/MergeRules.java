@@ -6,6 +6,7 @@ import dev.ledgerline.check.history.DataFile;
 import dev.ledgerline.check.history.Event.Call;
 import dev.ledgerline.check.history.Event.Merge;
 import dev.ledgerline.check.history.Event.Proposal;
+import dev.ledgerline.check.history.Event.Reopened;
 import dev.ledgerline.check.history.Question.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +35,9 @@ final class MergeRules {
                         Collectors.groupingBy(call -> run.log().proposalOf(call).merge()));
         Map<String, List<Call>> calls =
                 run.history().callsBySubject(Kind.READ_TASK, Kind.COMMIT_MERGE, Kind.ABANDON_MERGE);
+        run.history()
+                .all(Reopened.class)
+                .forEach(repeat -> run.expect(Promise.EXACTLY_ONCE, repeat.id().equals(repeat.idOfRepeat()), repeat));
         run.history().all(Merge.class).parallelStream()
                 .filter(merge -> run.covers(merge.readVersion()))
                 .forEach(merge -> {

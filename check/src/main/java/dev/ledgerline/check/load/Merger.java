@@ -6,10 +6,12 @@ import dev.ledgerline.check.history.Actions;
 import dev.ledgerline.check.history.Condition;
 import dev.ledgerline.check.history.DataFile;
 import dev.ledgerline.check.history.Event.Merge;
+import dev.ledgerline.check.history.Event.Reopened;
 import dev.ledgerline.check.history.Question;
 import dev.ledgerline.check.history.Question.Kind;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 
 /**
  * Runs one merge after another, with results that are repeated, raced and late. Used by one thread.
@@ -26,7 +28,14 @@ record Merger(Table table, Random random, int tasks) {
         if (serializable) {
             body.put("isolation", "serializable");
         }
-        Reply opened = send(request(Question.of(Kind.OPEN_MERGE), "POST", "").withBody(body.toString()));
+        Request open = new Request(
+                Question.of(Kind.OPEN_MERGE),
+                "POST",
+                "/merges",
+                table.tokens().write(),
+                UUID.randomUUID().toString(),
+                body.toString());
+        Reply opened = send(open);
         if (opened.answer().succeeded()) {
             JsonNode reply = opened.last();
             Merge merge = new Merge(
@@ -37,6 +46,11 @@ record Merger(Table table, Random random, int tasks) {
                     reply.path("tasks").asInt(),
                     reply.path("files").asLong());
             table.recorder().add(merge);
+            Reply repeated = send(open.meaning(Question.of(Kind.REOPEN_MERGE)));
+            if (repeated.answer().succeeded()) {
+                table.recorder()
+                        .add(new Reopened(merge.id(), repeated.last().path("id").asText()));
+            }
             carryOut(merge);
         }
     }

@@ -26,7 +26,11 @@ record Request(Question question, String method, String route, String token, Str
         Question inArrow = Question.about(question.kind(), Question.ARROW, Question.NONE)
                 .at(question.version())
                 .where(question.condition());
-        return new Request(inArrow, method, route, token, key, body);
+        return meaning(inArrow);
+    }
+
+    Request meaning(Question newQuestion) {
+        return new Request(newQuestion, method, route, token, key, body);
     }
 
     boolean asksForArrow() {

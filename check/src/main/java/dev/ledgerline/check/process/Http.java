@@ -3,6 +3,7 @@ package dev.ledgerline.check.process;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Optional;
@@ -11,7 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Look-ups that steer and measure a run, and are no part of its record. */
+/** Requests that steer and measure a run, and are no part of its record. */
 public final class Http {
     private static final HttpClient CLIENT =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -20,7 +21,14 @@ public final class Http {
 
     /** The body of a prompt and successful reply. The token may be empty. */
     public static Optional<String> get(String url, String token) throws InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url));
+        return send(HttpRequest.newBuilder(URI.create(url)), token);
+    }
+
+    public static Optional<String> post(String url, String token) throws InterruptedException {
+        return send(HttpRequest.newBuilder(URI.create(url)).POST(BodyPublishers.noBody()), token);
+    }
+
+    private static Optional<String> send(HttpRequest.Builder request, String token) throws InterruptedException {
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }

@@ -101,9 +101,9 @@ public final class LocalCluster implements AutoCloseable {
                 urls(), tokens, table, store.server().isEmpty() ? Optional.of(store.folder()) : Optional.empty());
     }
 
-    /** Looks into the store without the product's help. */
-    public boolean holds(String table, String path) {
-        return Files.exists(store.folder().resolve(table).resolve(path));
+    /** Shows a table's objects by name, without the product's help. With MinIO each is a folder. */
+    public Path folderOf(String table) {
+        return store.folder().resolve(table);
     }
 
     public void sample() {

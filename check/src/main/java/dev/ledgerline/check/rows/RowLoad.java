@@ -30,6 +30,7 @@ public final class RowLoad {
 
     private final RowTable table;
     private final Watcher watcher;
+    private final NoteAger noteAger;
     private final Random random;
     private final AtomicLong revision = new AtomicLong();
 
@@ -43,6 +44,7 @@ public final class RowLoad {
         table = new RowTable(
                 new Shell(cluster, cluster.target(RowTable.NAME).tokens().admin()), recorder);
         watcher = new Watcher(cluster, recorder);
+        noteAger = new NoteAger(cluster, recorder, random);
         this.random = random;
         batch = nextBatch();
     }
@@ -63,6 +65,7 @@ public final class RowLoad {
                 working.add(2_000, this::optimize);
                 working.add(2_000, () -> table.runAtRisk(RowWork.of(Verb.VACUUM, List.of()), random));
                 working.add(500, this::query);
+                working.add(3, noteAger::step);
                 trouble.lastFor(duration);
             } finally {
                 working.stop();

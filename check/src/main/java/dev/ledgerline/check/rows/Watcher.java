@@ -9,6 +9,8 @@ import dev.ledgerline.check.load.Target;
 import dev.ledgerline.check.process.Http;
 import dev.ledgerline.check.process.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Watcher {
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private final LocalCluster cluster;
+    private final Path folder;
     private final Target target;
     private final Recorder recorder;
     private final Set<String> present = ConcurrentHashMap.newKeySet();
@@ -27,7 +29,7 @@ final class Watcher {
     private int turn;
 
     Watcher(LocalCluster cluster, Recorder recorder) {
-        this.cluster = cluster;
+        this.folder = cluster.folderOf(RowTable.NAME);
         this.target = cluster.target(RowTable.NAME);
         this.recorder = recorder;
     }
@@ -65,7 +67,7 @@ final class Watcher {
     /** May run beside {@link #follow}. */
     void survey() {
         for (String path : List.copyOf(present)) {
-            if (!cluster.holds(RowTable.NAME, path)) {
+            if (!Files.exists(folder.resolve(path))) {
                 present.remove(path);
                 recorder.add(new Gone(recorder.now(), path));
             }
