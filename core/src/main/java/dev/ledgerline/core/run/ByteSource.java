@@ -60,12 +60,6 @@ final class ByteSource {
         return (Long.numberOfTrailingZeros(~word & HIGH_BITS) >>> 3) + 1;
     }
 
-    /** The same for the first two varints together. */
-    static int twoVarintsLength(long word) {
-        long stops = ~word & HIGH_BITS;
-        return (Long.numberOfTrailingZeros(stops & (stops - 1)) >>> 3) + 1;
-    }
-
     /** The varint that begins a word and ends in it. */
     static long varintIn(long bytes) {
         long stops = ~bytes & HIGH_BITS;

@@ -247,10 +247,9 @@ public final class EntryCursor {
                 break;
             }
             long timeWord = LittleEndian.getLong(bytes, timeAt);
-            int bothLength = ByteSource.twoVarintsLength(sizeWord);
-            // The next row waits for this, so where one word holds both numbers it must not depend on the second.
-            int flagsAt = bothLength <= Long.BYTES ? sizeAt + bothLength : timeAt + ByteSource.varintLength(timeWord);
-            if (flagsAt > timeAt + Long.BYTES || flagsAt >= limit || bytes[flagsAt] < 0) {
+            int timeLength = ByteSource.varintLength(timeWord);
+            int flagsByte = (byte) (timeWord >>> (timeLength * Byte.SIZE));
+            if (timeLength >= Long.BYTES || flagsByte < 0 || timeAt + timeLength >= limit) {
                 break;
             }
             newAt = at + 3;
@@ -260,8 +259,8 @@ public final class EntryCursor {
             LittleEndian.putLong(text, start, LittleEndian.getLong(bytes, newAt));
             sizeBytes = sizeWord;
             time += ByteSource.fromZigzag(ByteSource.varintIn(timeWord));
-            flags = bytes[flagsAt];
-            at = flagsAt + 1;
+            flags = flagsByte;
+            at = timeAt + timeLength + 1;
         }
         if (newEnd > 0) {
             System.arraycopy(bytes, newAt, text, newStart, newEnd - newStart);
