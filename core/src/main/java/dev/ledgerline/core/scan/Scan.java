@@ -114,11 +114,19 @@ public final class Scan implements AutoCloseable {
             ahead.add(chunk);
             var unused = cores.submit(Cores.Priority.BULK, Executors.callable(chunk.bytes));
         }
-        Chunk oldest = ahead.remove();
-        if (!oldest.bytes.isDone()) {
-            pruner.inParallel(1, i -> oldest.bytes.run());
+        if (!ahead.element().bytes.isDone()) {
+            pruner.inParallel(1, i -> helpUntilOldestIsDone());
         }
-        lend(oldest);
+        lend(ahead.remove());
+    }
+
+    /** Sleeping and being woken would take as long as a chunk. */
+    private void helpUntilOldestIsDone() {
+        for (Chunk chunk : ahead) {
+            if (!ahead.element().bytes.isDone()) {
+                chunk.bytes.run();
+            }
+        }
     }
 
     private List<Chunk> newChunks(int most, int filesEach) {
