@@ -31,7 +31,6 @@ public final class Scan implements AutoCloseable {
 
     private final Queue<Chunk> ahead = new ArrayDeque<>();
     private final Queue<ByteBuffer> ready = new ArrayDeque<>();
-    private boolean encodingLags = true;
     private boolean ended;
     private boolean broken;
 
@@ -111,25 +110,14 @@ public final class Scan implements AutoCloseable {
     /** Keeps the pool encoding the next chunks while the caller sends this one, which takes it as long. */
     private void encodeAhead() {
         int most = policy.chunks(Integer.MAX_VALUE, false);
-        if (encodingLags || ahead.size() <= most / 2) {
-            List<Chunk> chunks = newChunks(most - ahead.size(), policy.filesPerChunk(Integer.MAX_VALUE, 1));
-            ahead.addAll(chunks);
-            submit(chunks, encodingLags ? 1 : most);
+        for (Chunk chunk : newChunks(most - ahead.size(), policy.filesPerChunk(Integer.MAX_VALUE, 1))) {
+            ahead.add(chunk);
+            var unused = cores.submit(Cores.Priority.BULK, Executors.callable(chunk.bytes));
         }
-        encodingLags = !ahead.element().bytes.isDone();
-        if (encodingLags) {
+        if (!ahead.element().bytes.isDone()) {
             pruner.inParallel(1, i -> helpUntilOldestIsDone());
         }
         lend(ahead.remove());
-    }
-
-    /** Waking a thread holds up the caller, so while the pool keeps up, one job gets several chunks. */
-    private void submit(List<Chunk> chunks, int perJob) {
-        for (int from = 0; from < chunks.size(); from += perJob) {
-            List<Chunk> some = chunks.subList(from, Math.min(chunks.size(), from + perJob));
-            var unused = cores.submit(
-                    Cores.Priority.BULK, Executors.callable(() -> some.forEach(chunk -> chunk.bytes.run())));
-        }
     }
 
     /** Sleeping and being woken would take as long as a chunk. */
