@@ -14,6 +14,8 @@ public enum Measure {
     JSON_RATE("a day as JSON", "M files/s"),
     ARROW_FIRST_FILE("a day as Arrow, first file", "ms"),
     ARROW_RATE("a day as Arrow", "M files/s"),
+    JSON_RATE_WARM("a day as JSON, warm", "M files/s"),
+    ARROW_RATE_WARM("a day as Arrow, warm", "M files/s"),
     LARGE_COMMITS("100 commits of 5,000 files", "s"),
     CHECKPOINT("checkpoint after them", "s"),
     FULL_CHECKPOINT("full checkpoint", "s"),

@@ -68,18 +68,23 @@ public final class Plans {
         }
     }
 
-    /** Whole days through a coordinator, in both encodings. */
+    /** Whole days through a coordinator, in both encodings: as it starts, and again once it has come to rest. */
     public static List<Figure> large(Workspace workspace, ClusterSettings settings) {
         try (Cluster cluster = new Cluster(workspace, settings);
                 Session session = cluster.newSession(NO_LOAD)) {
             List<Observation> json = planDays(session, PlanFormat.JSON_LINES, 0);
             List<Observation> arrow = planDays(session, PlanFormat.ARROW, DAYS_PLANNED);
+            cluster.awaitIdle();
+            List<Observation> warmJson = planDays(session, PlanFormat.JSON_LINES, 0);
+            List<Observation> warmArrow = planDays(session, PlanFormat.ARROW, DAYS_PLANNED);
             Timing.requireRight(session.history());
             return List.of(
                     Measure.JSON_FIRST_FILE.ofSeconds(firstFileSeconds(json)),
                     Measure.JSON_RATE.of(millionsPerSecond(json)),
                     Measure.ARROW_FIRST_FILE.ofSeconds(firstFileSeconds(arrow)),
                     Measure.ARROW_RATE.of(millionsPerSecond(arrow)),
+                    Measure.JSON_RATE_WARM.of(millionsPerSecond(warmJson)),
+                    Measure.ARROW_RATE_WARM.of(millionsPerSecond(warmArrow)),
                     Measure.PEAK_RSS.ofBytes(cluster.peakResidentBytes()));
         }
     }
