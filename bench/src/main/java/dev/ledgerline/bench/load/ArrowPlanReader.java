@@ -28,6 +28,7 @@ public final class ArrowPlanReader {
     private ArrowPlanReader() {}
 
     /** {@code chunks} gives null after the last. */
+    @SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing else.
     public static Fingerprint files(Supplier<@Nullable ByteBuffer> chunks) {
         Iterator<InputStream> streams = Stream.generate(chunks)
                 .takeWhile(Objects::nonNull)
