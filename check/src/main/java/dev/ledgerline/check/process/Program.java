@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 
 /** A process that can be harmed and started again. Thread-safe. */
 class Program {
@@ -38,6 +39,16 @@ class Program {
 
     void start() throws IOException {
         process = builder.start();
+    }
+
+    /** Starts it again if it has ended by itself, and says how it ended. */
+    Optional<String> revive() throws IOException {
+        if (process.isAlive()) {
+            return Optional.empty();
+        }
+        String end = "a process ended by itself with status " + process.exitValue() + ". See " + log;
+        start();
+        return Optional.of(end);
     }
 
     void awaitAnswer(String url) throws InterruptedException {

@@ -1,12 +1,14 @@
 package dev.ledgerline.check.process;
 
 import dev.ledgerline.check.history.Event.Fault;
+import dev.ledgerline.check.history.Event.Malformed;
 import dev.ledgerline.check.history.Recorder;
 import dev.ledgerline.check.load.Crowd;
 import dev.ledgerline.check.load.Load;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 
 /**
@@ -47,6 +49,7 @@ public record Saboteur(LocalCluster cluster, String table, Duration lull, Record
             }
             killAndWipeAll();
             sleep(2_000, 3_000);
+            reviveCoordinators();
         } finally {
             others.stop();
         }
@@ -78,18 +81,21 @@ public record Saboteur(LocalCluster cluster, String table, Duration lull, Record
     /** Hits any coordinator one time in {@code anyOneIn}, and otherwise the sequencer. */
     private void strike(Enum<?> kind, int anyOneIn, Blow blow) throws IOException, InterruptedException {
         sleep(1_000, 3_000);
+        reviveCoordinators();
         Coordinator any =
                 cluster.coordinators().get(random.nextInt(cluster.coordinators().size()));
         Coordinator victim =
                 random.nextInt(anyOneIn) == 0 ? any : cluster.sequencer(table).orElse(any);
         long start = recorder.now();
         blow.hit(victim);
+        reviveCoordinators();
         victim.awaitHealth();
         recorder.add(new Fault(start, recorder.now(), kind.name().toLowerCase(Locale.ROOT), victim.url(), false));
     }
 
     /** A pause outlasts the worker's lease, so it wakes to find its task done by another. */
-    private static void harmWorker(Program worker, Random random) throws IOException, InterruptedException {
+    private void harmWorker(Program worker, Random random) throws IOException, InterruptedException {
+        revive(worker);
         if (random.nextBoolean()) {
             worker.signal("KILL");
             worker.awaitExit();
@@ -128,7 +134,23 @@ public record Saboteur(LocalCluster cluster, String table, Duration lull, Record
         victim.signal("CONT");
     }
 
+    /** A process that ends by itself has broken a promise, and the run goes on. */
+    private boolean revive(Program program) throws IOException {
+        Optional<String> end = program.revive();
+        end.ifPresent(how -> recorder.add(new Malformed("", recorder.now(), how)));
+        return end.isPresent();
+    }
+
+    private void reviveCoordinators() throws IOException, InterruptedException {
+        for (Coordinator coordinator : cluster.coordinators()) {
+            if (revive(coordinator)) {
+                coordinator.awaitHealth();
+            }
+        }
+    }
+
     private void killAndWipeAll() throws IOException, InterruptedException {
+        reviveCoordinators();
         long start = recorder.now();
         for (Coordinator coordinator : cluster.coordinators()) {
             coordinator.signal("KILL");
