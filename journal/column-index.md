@@ -48,7 +48,7 @@ These were settled on paper.
 - **Z-order over the ranks of both ends.** Sorting by the minimum lets one wide or unbounded file stretch every page, and
   does nothing for `x > v` when all files are wide. On the curve, such files gather in pages of their own. One id reads
   401 of 633,000 pages, about four in each of 93 sections.
-- **A section of a million rows, not a run.** It is ordered in 33 MiB without spilling. With less memory it is ordered in
+- **A section of a million rows, not a run.** It is ordered in 25 MiB without spilling. With less memory it is ordered in
   several batches under one root, at the price of more pages for each search.
 - **One kind of test.** Every comparison, list and prefix, and any `AND` or `OR` of them on a column, is a sorted list of
   steps. Parts, blocks, pages and files are all intervals, so a single loop prunes all four.
@@ -72,6 +72,8 @@ time, each got about a seventh of a core, and the hot loops stayed in their slow
 
 One bug undid all this in one run. A build that could not get its memory was barred for a minute, like one that does not
 fit the disk. Each plan then scanned that one section's million strings, and waited up to 66 s.
+
+That was for the dated layout. [The flat one needed more](cold-start.md), and so did [a small heap](small-heap.md).
 
 ## The merge
 
@@ -102,10 +104,6 @@ It was 4 and 6 until the next chunks were encoded while the last was being sent.
   files are one row in 25 of a run sorted by path, so about three quarters of its entry pages are read and decoded.
   Smaller runs would help in proportion. An index that carried the paths would too, at several times its size and build
   time, which the cold start cannot afford.
-- **The main job at 256 MiB.** The indexes are ready after about 50 s, since a build now makes do with whatever memory
-  the plans' share has. But scattered plans over 60M files want about 26 MB of page indexes, footers and dead rows, and
-  the cache has 17. Reloading them took 22% of the processor time, and the collector paused for 40% of the time, so the
-  coordinator fell behind fifty plans a second. Storing page indexes in 2.5 bytes a page instead of 4 changed nothing.
 - **Long lists.** A thousand ids touch a quarter of all pages, since each is looked up in each section.
 - **Statistics of scattered files** cost milliseconds each, because every stream's block is read for one row.
 - **A cold S3 cache.** Scattered files are fetched by as many threads as there are cores, with no read-ahead.

@@ -2,6 +2,8 @@
 
 All runs are `bench job --coordinator-memory 256MiB` on 60M files, once each, on a busy machine.
 
+## Fitting at all
+
 | heap; budget and cache | small plans a second | result |
 | --- | --- | --- |
 | 110 MiB; 52 and 17 | 50 | 3,824 plans unanswered. Index builds asked for 13 MiB and never got it |
@@ -15,11 +17,44 @@ evicted. They need about 26 MiB.
 
 **The limits added up to the whole heap.** Budget, cache, HTTP buffers, the log's tail and the libraries' own objects came
 to about 107 of 110 MiB if all were full at once, by arithmetic. That is the likely cause of the crash, but it was not
-reproduced, so it is not proven. The sum is now about the same in a heap that is 7 MiB larger, and
-three runs since did not crash.
+reproduced, so it is not proven. No later run crashed.
 
-**Plans starved the index that they waited for.** They hold the plans' share while they wait, and builds drew on the same
+**Plans starved the index that they waited for.** They held the plans' share while they waited, and builds drew on the same
 share.
 
-The full rate stays out of reach. Below 512 MiB the launcher turns the optimising compiler off, since it alone takes 65
-MiB, and that about halves the speed.
+## Keeping up
+
+These runs have the flat layout and no merge, unless a row says otherwise. The wait is the longest of any small plan, which
+is about when the cold start's backlog ends. A client gives up after 60 s of asking. † marks RSS with a profiler attached.
+
+| change | plans a second | longest wait | peak RSS, MiB |
+| --- | --- | --- | --- |
+| [waiting plans hold nothing](cold-start.md); one builder, first compiler, serial collector (`7beac5c`) | 25 | 88 s, and plans gave up | about 242† |
+| the optimising compiler too | 15 | 56 s | 290† |
+| two builders that keep their memory (`a4f4ce1`); the optimising compiler for hot code only | 50 | 75 s | 262 |
+| the same with the first compiler only | 50 | 72 s | 241† |
+| four builders and two passes (`533cdbd`); both compilers; parallel collector; heap of 112 MiB (`c3aa337`) | 50 | 32 s | 265† |
+| the same with the merge, for 45 s: p99 146 ms, merge 9.7 s | 50 | 35 s | 256 |
+| heap of 104 MiB (`27d7303`); hashed layout, the whole job for 300 s: p99 266 ms, commits 82 ms, merge 13.7 s | 50 | 45 s | **252** |
+
+In the last run all 37,225 answers arrived and were right. Its RSS is 231 to 241 MiB, and peaks during the merge. That
+leaves a margin of only 4 MiB. The fifth row changed three things at once, so their shares of the gain are not known.
+
+**Small batches made every search dear.** With 5 MiB, a section of strings is ordered in about fifteen batches, and a search
+visits each. Searching took 17.5 of 28 core-seconds while the backlog drained. A second pass that orders the leaves by their
+hulls and batches them again costs nearly as much as the first (21 against 23 core-seconds), and brought searches down
+to under 4 core-seconds in ten seconds. It also lets a builder work in 2.5 MiB, so all four cores build.
+
+**The serial collector stopped the world for a third of the time:** 302 full collections and 1,172 young ones took 28 of
+80 s. With the parallel one, a full collection takes 27 to 39 ms instead of 70 to 85. On an idle coordinator it costs 1 MiB.
+
+**The optimising compiler need not take 65 MiB.** That was the reason for turning it off. It fits once it inlines less,
+gives up on methods of more than 20,000 nodes, and gets only very hot ones. On S3 the client leaves no room for it below
+284 MiB, so the old flags stay there, and the main job was not run that way.
+
+## Wrong guesses
+
+- That fresh arrays for each section caused the full collections. Keeping them left 302 in a run with more plans, because the
+  live objects of 1,500 waiting plans and their connections had filled the old generation.
+- That the class archive's 28 MiB were resident because it is relocated. `ArchiveRelocationMode=0` changed nothing, and
+  doing without the archive cost 5 MiB more.
