@@ -5,6 +5,7 @@ import dev.ledgerline.core.store.StoreException;
 import java.io.UncheckedIOException;
 import java.net.SocketException;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.apache.hc.core5.http.NoHttpResponseException;
@@ -49,7 +50,7 @@ final class Attempts {
                 return request.apply(AwsRequestOverrideConfiguration.builder()
                         .apiCallAttemptTimeout(timeout)
                         .build());
-            } catch (SdkException | UncheckedIOException failure) {
+            } catch (SdkException | UncheckedIOException | CancellationException failure) {
                 prepareRetry(failure);
             }
         }
@@ -69,7 +70,9 @@ final class Attempts {
             deadConnections++;
             return;
         }
-        boolean timedOut = failure instanceof ApiCallAttemptTimeoutException;
+        // The SDK does not translate a deadline that passes during the wait for a pooled connection.
+        boolean timedOut =
+                failure instanceof ApiCallAttemptTimeoutException || failure instanceof CancellationException;
         failures++;
         timeouts += timedOut ? 1 : 0;
         if (!mayPass(failure) || failures == MOST_ATTEMPTS || timeouts == MOST_TIMEOUTS) {
