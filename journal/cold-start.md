@@ -17,7 +17,7 @@ terms kept the backlog alive for another 20 s.
 | cheaper ordering; waiting plans leave their lane† | 38 s, and a second backlog in the merge | 25 |
 | a term is tested only on the rows that another left; less inlining† | 28 s | 11 |
 | a plan stops reading as soon as others wait for its index (`7beac5c`)† | 23 s | 9, without a merge |
-| four compiler threads; builders keep their memory (`c3aa337`) | **16 s** | |
+| four compiler threads; builders keep their memory (`c3aa337`) | 16 s | |
 
 **A waiting plan should hold nothing.** It used to hold a thread and a place in its lane, so only ten could wait and the rest
 were refused. Now the planner throws a `busy` that carries a future. The server parks the request, and runs it again from the
@@ -50,7 +50,21 @@ These were rejected on paper:
 
 **Huge pages did not help.** Builds took 46.3 core-seconds with them and 46.8 without, although the profile pointed at cache misses.
 They were in the launcher from `7beac5c` to `50c5892`. One run with them froze for 9 s while the machine ran out of memory, which does
-not prove that they were the cause, but nothing spoke for keeping them.
+not prove that they were the cause, but little spoke for keeping them. One pair of flat runs afterwards had a p99 of 60 ms with them and 67
+without, and a longest wait of 23 and 25 s, which is within the noise.
+
+## Where it stands
+
+No plan gave up in these runs. Each includes the merge.
+
+| layout | commit | measured for | longest wait at the start | small plans, worst class, p99 | last hour, first file, p99 | peak RSS |
+| --- | --- | --- | --- | --- | --- | --- |
+| dated | `4bd1744` | 90 s | 21 s | 37 ms | 51 ms | 881 MiB |
+| flat | `4bd1744` | 90 s | 25 s | 67 ms | 64 ms | 876 MiB |
+| hashed, with huge pages | `c3aa337` | 45 s | 19 s | 52 ms | 27 ms | 881 MiB |
+
+The first column to be asked for is ready after 4 to 14 s, and the others follow one by one. So a plan on the last of them waits
+for about 20 s, which is not yet a matter of seconds.
 
 ## A cold page cache
 
