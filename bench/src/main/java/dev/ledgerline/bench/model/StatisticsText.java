@@ -2,7 +2,6 @@ package dev.ledgerline.bench.model;
 
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Spells files' {@code stats} objects. Each thread needs its own. */
 final class StatisticsText {
@@ -12,7 +11,7 @@ final class StatisticsText {
     private final byte[] minimumsKey;
     private final byte[] maximumsKey;
     private final byte[] nullCountsKey;
-    private final Map<Column, byte[]> columnKeys = new IdentityHashMap<>();
+    private final IdentityHashMap<Column, byte[]> columnKeys = new IdentityHashMap<>();
 
     private final Spelling minimums = new Spelling();
     private final Spelling maximums = new Spelling();
