@@ -44,3 +44,4 @@ newer run format, so that a sound root was taken for damage.
 
 Plans with statistics are slow on very wide tables: six at once, of 412 files with 1,500 string columns of 200 bytes,
 took 124 s. The likely cause is that a chunk then holds two files and decodes every column's block again.
+It was, and [is fixed](reading-plans.md#statistics).

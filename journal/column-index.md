@@ -106,7 +106,8 @@ It was 4 and 6 until the next chunks were encoded while the last was being sent.
   time, which the cold start cannot afford.
 - **Long lists.** A thousand ids touch a quarter of all pages, since each is looked up in each section.
 - **Statistics of scattered files** cost milliseconds each, because every stream's block is read for one row.
-- **A cold S3 cache.** Scattered files are fetched by as many threads as there are cores, with no read-ahead.
+- **A cold S3 cache**, for which see [reading a plan's files](reading-plans.md). It also has newer figures for the hour
+  and for statistics.
 
 ## Parsing
 
