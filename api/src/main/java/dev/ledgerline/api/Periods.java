@@ -45,7 +45,9 @@ public final class Periods {
         }
     }
 
-    /** Refuses a bare number, which Jackson takes for seconds: a retention of 7 would expire a week's versions at once. */
+    /**
+     * Refuses a bare number, which Jackson takes for seconds: a retention of 7 would expire a week's versions at once.
+     */
     static final class Reader extends JsonDeserializer<Duration> {
         @Override
         public Duration deserialize(JsonParser json, DeserializationContext context) throws IOException {

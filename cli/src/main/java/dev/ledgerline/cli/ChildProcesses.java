@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The processes of a local cluster, with their temporary directories. Their logs go to this process's, each line under its sender's name. */
+/**
+ * The processes of a local cluster, with their temporary directories. Their logs go to this process's, each line under
+ * its sender's name.
+ */
 final class ChildProcesses {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
 

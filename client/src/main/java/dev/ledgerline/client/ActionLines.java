@@ -11,7 +11,10 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Writes actions as JSON Lines, in Delta Lake's shape. Not thread-safe. Write failures are {@link UncheckedIOException}. */
+/**
+ * Writes actions as JSON Lines, in Delta Lake's shape. Not thread-safe. Write failures are
+ * {@link UncheckedIOException}.
+ */
 final class ActionLines implements ActionSink, AutoCloseable {
     private interface Value {
         void write() throws IOException;

@@ -49,8 +49,8 @@ public final class Actions {
     }
 
     /**
-     * Sends any number of actions as {@code source} gives them. It is called once for each attempt, and must give the same
-     * actions each time. If it throws, nothing is committed.
+     * Sends any number of actions as {@code source} gives them. It is called once for each attempt, and must give the
+     * same actions each time. If it throws, nothing is committed.
      */
     public static Actions streamed(Consumer<ActionSink> source) {
         return new Actions(request -> request.body(JSON_LINES, out -> {
@@ -70,7 +70,9 @@ public final class Actions {
         return new Actions(request -> request.body(JSON_LINES, lines));
     }
 
-    /** Streams JSON Lines in pieces, which may be cut anywhere. Each attempt iterates anew, and must get the same text. */
+    /**
+     * Streams JSON Lines in pieces, which may be cut anywhere. Each attempt iterates anew, and must get the same text.
+     */
     public static Actions jsonLines(Iterable<byte[]> pieces) {
         return new Actions(request -> request.body(JSON_LINES, out -> {
             for (byte[] piece : pieces) {

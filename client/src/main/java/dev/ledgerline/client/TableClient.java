@@ -278,8 +278,8 @@ public final class TableClient {
     }
 
     /**
-     * Deletes the data files whose removal has expired. If the vacuum is cut off it starts again, so {@code deleted} may
-     * see a path twice, and the report counts the last round only.
+     * Deletes the data files whose removal has expired. If the vacuum is cut off it starts again, so {@code deleted}
+     * may see a path twice, and the report counts the last round only.
      */
     public VacuumReport vacuum(boolean dryRun, Consumer<String> deleted) {
         return transport.send(

@@ -7,7 +7,9 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 
-/** Standard output for long listings. Unlike {@code System.out}, it reports failures, so a full disk is not a success. */
+/**
+ * Standard output for long listings. Unlike {@code System.out}, it reports failures, so a full disk is not a success.
+ */
 public final class StandardOutput extends OutputStream {
     /** The other end of a pipe has read all that it wants, as {@code head} does. */
     public static final class ReaderGone extends IOException {

@@ -14,8 +14,8 @@ public interface TaskHandler {
     boolean accepts(Lease lease);
 
     /**
-     * Does the task and hands in its result, while the worker renews the lease. After a failure the lease runs out and the
-     * task is given out again. Another worker may be doing the same task.
+     * Does the task and hands in its result, while the worker renews the lease. After a failure the lease runs out and
+     * the task is given out again. Another worker may be doing the same task.
      */
     void run(Lease lease, LedgerlineClient client, Resources resources);
 }

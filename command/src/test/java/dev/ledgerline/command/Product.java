@@ -15,7 +15,9 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
-/** Runs Ledgerline as its users do: through a launcher, in processes of its own. Closing it kills those that it started. */
+/**
+ * Runs Ledgerline as its users do: through a launcher, in processes of its own. Closing it kills those that it started.
+ */
 public final class Product implements AutoCloseable {
     public record Result(int status, String out, String err) {}
 

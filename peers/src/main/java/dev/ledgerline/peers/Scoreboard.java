@@ -13,7 +13,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
-/** All contestants' figures side by side, as a Markdown table, with how many times better Ledgerline is than the best peer. */
+/**
+ * All contestants' figures side by side, as a Markdown table, with how many times better Ledgerline is than the best
+ * peer.
+ */
 final class Scoreboard {
     private record Row(Measure measure, String label) {}
 

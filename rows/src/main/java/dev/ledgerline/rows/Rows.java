@@ -29,7 +29,9 @@ public final class Rows {
         return new Append(client, table, options).copy(files);
     }
 
-    /** Commits Parquet files that lie under the table's folder, given as local paths or S3 URLs, without copying them. */
+    /**
+     * Commits Parquet files that lie under the table's folder, given as local paths or S3 URLs, without copying them.
+     */
     public AppendReport register(String table, List<String> files, AppendOptions options) {
         return new Append(client, table, options).register(files);
     }

@@ -21,7 +21,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the same random statements on a table and on a plain DuckDB table. {@code -Dseed} and {@code -Dsteps} vary them. */
+/**
+ * Runs the same random statements on a table and on a plain DuckDB table. {@code -Dseed} and {@code -Dsteps} vary them.
+ */
 class RandomStatementsTest {
     private static final long SEED = Long.getLong("seed", 6);
     private static final int STEPS = Integer.getInteger("steps", 40);

@@ -11,8 +11,8 @@ import org.roaringbitmap.RoaringBitmap;
  * Some of the 2^20 groups that paths hash into. Immutable.
  *
  * <p>Before MERGE, UPDATE or DELETE rewrite anything, Spark collects on the driver which files hold a matching row.
- * Collecting groups in place of paths bounds that at any file count. The price is that a file which shares its group with
- * a matching one is rewritten unchanged: about one candidate in a million, for each file that matches.
+ * Collecting groups in place of paths bounds that at any file count. The price is that a file which shares its group
+ * with a matching one is rewritten unchanged: about one candidate in a million, for each file that matches.
  */
 record FileGroups(RoaringBitmap members) implements Serializable {
     private static final int BITS = 20;

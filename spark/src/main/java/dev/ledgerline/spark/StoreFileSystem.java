@@ -18,8 +18,8 @@ import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
 
 /**
- * Lets Spark's Parquet reader fetch ranges from S3 through Ledgerline's own store, so that rows and runs need one set of
- * credentials and no further jars. It only reads.
+ * Lets Spark's Parquet reader fetch ranges from S3 through Ledgerline's own store, so that rows and runs need one set
+ * of credentials and no further jars. It only reads.
  */
 public final class StoreFileSystem extends FileSystem {
     private static final String SCHEME = "ledgerline-s3";

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
- * Writes one task's rows, which come sorted by partition. Each file is written on local disk, where its footer is cheap to
- * read, and then copied into the store.
+ * Writes one task's rows, which come sorted by partition. Each file is written on local disk, where its footer is cheap
+ * to read, and then copied into the store.
  */
 final class TaskWriter implements DataWriter<InternalRow> {
     /** Partition folders are a courtesy to people, and are left out where they would make a name too long. */

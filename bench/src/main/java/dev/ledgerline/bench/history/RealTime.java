@@ -12,7 +12,9 @@ import java.util.List;
 public final class RealTime {
     private RealTime() {}
 
-    /** Describes each answer that is older than one which anybody had, more than {@code clockSkew} before it was due. */
+    /**
+     * Describes each answer that is older than one which anybody had, more than {@code clockSkew} before it was due.
+     */
     public static List<String> problems(History history, Duration clockSkew) {
         List<Observation> answered =
                 history.observations().stream().filter(Observation::succeeded).toList();

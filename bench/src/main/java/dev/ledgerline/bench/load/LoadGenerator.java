@@ -49,7 +49,9 @@ public final class LoadGenerator {
         return session.history();
     }
 
-    /** Plans the days that appends can reach and all that the merges rewrote, so that every add is seen at least once. */
+    /**
+     * Plans the days that appends can reach and all that the merges rewrote, so that every add is seen at least once.
+     */
     public static void readBack(Session session) {
         long firstDay = Arrivals.FIRST_DAY + Queries.SETTLED_DAYS;
         long lastDay = session.model().arrivals().arrivalMillis(session.newestPosition()) / Arrivals.DAY_MILLIS;

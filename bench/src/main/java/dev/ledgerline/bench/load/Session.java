@@ -34,7 +34,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A load generator's view of one synthetic table. It sends requests, and records each. Safe to share between threads. */
+/**
+ * A load generator's view of one synthetic table. It sends requests, and records each. Safe to share between threads.
+ */
 public final class Session implements AutoCloseable {
     interface Request {
         Answer send() throws IOException;

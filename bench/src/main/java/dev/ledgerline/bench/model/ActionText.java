@@ -38,8 +38,8 @@ public final class ActionText {
     }
 
     /**
-     * Removes each of {@code numbers[from, to)} and adds its rewritten file. The statistics are in strings, as Delta Lake
-     * and the Java client write them, which costs more to read.
+     * Removes each of {@code numbers[from, to)} and adds its rewritten file. The statistics are in strings, as Delta
+     * Lake and the Java client write them, which costs more to read.
      */
     public byte[] rewrites(long[] numbers, int from, int to) {
         if (escaped == null) {

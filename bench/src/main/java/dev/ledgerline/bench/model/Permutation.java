@@ -1,6 +1,8 @@
 package dev.ledgerline.bench.model;
 
-/** A random-looking order of {@code [0, size)} that can be inverted: a Feistel network, repeated until it lands inside. */
+/**
+ * A random-looking order of {@code [0, size)} that can be inverted: a Feistel network, repeated until it lands inside.
+ */
 public final class Permutation {
     private static final int ROUNDS = 4;
 

@@ -33,7 +33,9 @@ public enum Shape {
     SERIAL(Primitive.STRING),
     /** All null in every file. */
     UNUSED(Primitive.STRING),
-    /** The first partition column of {@link Layout#NESTED}: 500 values, of which the first has an eighth of the files. */
+    /**
+     * The first partition column of {@link Layout#NESTED}: 500 values, of which the first has an eighth of the files.
+     */
     DEPOT(Primitive.STRING),
     // These are spread like the queried shapes, and have other types.
     DAY_TEXT(Primitive.STRING, EVENT_DATE),

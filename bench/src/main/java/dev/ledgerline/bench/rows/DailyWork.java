@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Registers, queries, appends to, merges, deletes from, optimizes and vacuums a table of small files. Beside each step,
- * plain DuckDB does the nearest thing with the table's folder and no log: it commits nothing and syncs nothing. Both run
- * in this process, and every answer is checked against a table in DuckDB's memory that gets the same statements.
+ * plain DuckDB does the nearest thing with the table's folder and no log: it commits nothing and syncs nothing. Both
+ * run in this process, and every answer is checked against a table in DuckDB's memory that gets the same statements.
  */
 public final class DailyWork {
     private static final String TABLE = Workspace.TABLE;

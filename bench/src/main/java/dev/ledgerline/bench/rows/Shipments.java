@@ -10,8 +10,8 @@ import java.time.LocalDate;
 import java.util.stream.IntStream;
 
 /**
- * Tracking events over 20 days, each a function of its number. As in the synthetic table, a file's shipment ids are close
- * together but unrelated to its place in time.
+ * Tracking events over 20 days, each a function of its number. As in the synthetic table, a file's shipment ids are
+ * close together but unrelated to its place in time.
  */
 record Shipments(int files) {
     static final int ROWS_PER_FILE = 100;

@@ -1,2 +1,4 @@
-/** Real rows in real Parquet files: an analyst's and an operator's daily work, timed beside DuckDB on the same files. */
+/**
+ * Real rows in real Parquet files: an analyst's and an operator's daily work, timed beside DuckDB on the same files.
+ */
 package dev.ledgerline.bench.rows;

@@ -14,7 +14,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 
-/** Writes synthetic files as runs. Each thread needs its own. All methods take file numbers in the order of their paths. */
+/**
+ * Writes synthetic files as runs. Each thread needs its own. All methods take file numbers in the order of their paths.
+ */
 public final class RunGenerator {
     /** Rows times columns: about 100 MB of statistics at a time, or a sixth of a small heap. */
     private static final int BATCH_COLUMN_ROWS =

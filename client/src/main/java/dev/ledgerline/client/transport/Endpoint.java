@@ -10,7 +10,9 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 
-/** One coordinator as this client knows it: its idle connections, its requests in flight and its standing. Thread-safe. */
+/**
+ * One coordinator as this client knows it: its idle connections, its requests in flight and its standing. Thread-safe.
+ */
 final class Endpoint {
     private final URI address;
     private final TransportSettings settings;

@@ -86,8 +86,8 @@ public final class ActionSchema {
     enum Dialect {
         COMMIT,
         /**
-         * Columns go by their physical names. Nobody can correct a statistic any more, so one that is malformed, or that
-         * some writers get wrong, is left out.
+         * Columns go by their physical names. Nobody can correct a statistic any more, so one that is malformed, or
+         * that some writers get wrong, is left out.
          */
         DELTA_LOG
     }

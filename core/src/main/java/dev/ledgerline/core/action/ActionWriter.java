@@ -38,7 +38,9 @@ public final class ActionWriter {
         root = literal(schema.root == null ? "" : ",\"root\":" + new JsonBuffer(64).string(schema.root));
     }
 
-    /** Files as a scan plan lists them. Whether their commit changed data is no property of a file, so it is left out. */
+    /**
+     * Files as a scan plan lists them. Whether their commit changed data is no property of a file, so it is left out.
+     */
     public void planAdds(Run run, RoaringBitmap rows, boolean withStats, JsonBuffer out) {
         if (withStats) {
             addsWithStats(run, rows, RowBatch.DATA_CHANGE, out);

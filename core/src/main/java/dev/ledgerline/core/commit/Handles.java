@@ -63,7 +63,10 @@ public final class Handles {
         readPaths(storage, change, what, entry -> {});
     }
 
-    /** A name may enter the log only once. An inline run is cheap to give a new one; for the others see {@link SingleUse}. */
+    /**
+     * A name may enter the log only once. An inline run is cheap to give a new one; for the others see
+     * {@link SingleUse}.
+     */
     private static List<RunRef> renamed(Storage storage, List<RunRef> runs) {
         return runs.stream()
                 .map(run -> run.isInline()

@@ -73,7 +73,9 @@ final class Position {
         };
     }
 
-    /** All text that starts with {@code prefix}, as if it were one value. A maximum may end in one byte above all text. */
+    /**
+     * All text that starts with {@code prefix}, as if it were one value. A maximum may end in one byte above all text.
+     */
     static Position ofPrefix(String prefix) {
         byte[] key = prefix.getBytes(UTF_8);
         return new Position(key, Keys.append(Keys.append(key, Keys.ABOVE_ALL_TEXT), Keys.ABOVE_ALL_TEXT));

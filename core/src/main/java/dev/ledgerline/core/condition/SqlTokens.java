@@ -38,7 +38,9 @@ final class SqlTokens {
     /** These open constructs that no condition needs, and that nest without parentheses. */
     private static final Set<String> REFUSED = Set.of("case", "select", "[", "{", "?", ";");
 
-    /** A word between one of the first and one of the second can only be a column's name. The empty string is an end. */
+    /**
+     * A word between one of the first and one of the second can only be a column's name. The empty string is an end.
+     */
     private static final Set<String> BEFORE_NAME =
             Set.of("", "(", ".", "and", "or", "not", "=", "<>", "!=", "<", "<=", ">", ">=");
 
@@ -107,7 +109,10 @@ final class SqlTokens {
         }
     }
 
-    /** JSqlParser reserves the keywords of many dialects, among them common names such as {@code number} and {@code key}. */
+    /**
+     * JSqlParser reserves the keywords of many dialects, among them common names such as {@code number} and
+     * {@code key}.
+     */
     private boolean isName(String previous, String text, Token token) {
         return token.kind != S_IDENTIFIER
                 && BEFORE_NAME.contains(previous)

@@ -138,7 +138,10 @@ public final class MergeDesk {
         return open.isPresent();
     }
 
-    /** Keeps each open merge's conflict check near the end of the log, so that its commit is quick, and expires idle ones. */
+    /**
+     * Keeps each open merge's conflict check near the end of the log, so that its commit is quick, and expires idle
+     * ones.
+     */
     public void tend() {
         TableState state = table.head().peek();
         boolean leads = table.head().leads(state);

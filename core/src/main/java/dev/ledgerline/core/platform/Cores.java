@@ -31,8 +31,8 @@ public interface Cores extends AutoCloseable {
     <T> Future<T> submit(Priority priority, Callable<T> job);
 
     /**
-     * Runs {@code job} for each index below {@code count}, with the caller taking part, so nesting cannot deadlock. After
-     * a failure no more indexes begin; once those begun have ended, the first failure is rethrown as it is.
+     * Runs {@code job} for each index below {@code count}, with the caller taking part, so nesting cannot deadlock.
+     * After a failure no more indexes begin; once those begun have ended, the first failure is rethrown as it is.
      */
     void forEach(Priority priority, int count, IntConsumer job);
 

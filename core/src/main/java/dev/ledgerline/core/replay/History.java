@@ -82,8 +82,8 @@ public final class History {
     }
 
     /**
-     * Like {@link #replayTo}, but from {@code root} if that is the checkpoint before {@code version} and no damage is known.
-     * That saves the three requests that would find it.
+     * Like {@link #replayTo}, but from {@code root} if that is the checkpoint before {@code version} and no damage is
+     * known. That saves the three requests that would find it.
      */
     public TableState replayOnFrom(TableState root, TableState head, long version) {
         if (root.createdSlot() == head.createdSlot()
@@ -106,8 +106,8 @@ public final class History {
     }
 
     /**
-     * Goes from {@code start} towards {@code head} by the commits' paths alone, and writes nothing. It passes at least one
-     * commit, if there is any, and stops at the end of a slot once it holds enough to be worth folding.
+     * Goes from {@code start} towards {@code head} by the commits' paths alone, and writes nothing. It passes at least
+     * one commit, if there is any, and stops at the end of a slot once it holds enough to be worth folding.
      */
     public TableState legByPath(TableState start, TableState head) {
         Predicate<TableState> isFull = state -> state.version() > start.version()

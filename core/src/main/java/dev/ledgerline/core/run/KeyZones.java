@@ -2,7 +2,9 @@ package dev.ledgerline.core.run;
 
 import static dev.ledgerline.core.run.Checks.check;
 
-/** Consecutive ranges of paths, the parts of a run or the segments of a part: each one's first, then the last of all. */
+/**
+ * Consecutive ranges of paths, the parts of a run or the segments of a part: each one's first, then the last of all.
+ */
 final class KeyZones implements Retained {
     /** So few keys are cheaper to try in a filter than to compare with the range. */
     static final int FEW_KEYS = 16;

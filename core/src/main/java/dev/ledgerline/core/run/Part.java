@@ -189,8 +189,8 @@ public final class Part {
     }
 
     /**
-     * Remembers the last two sections, which readers ask for again for each block or key. Those repeats would also make the
-     * cache take the directories of a passing merge for popular ones.
+     * Remembers the last two sections, which readers ask for again for each block or key. Those repeats would also make
+     * the cache take the directories of a passing merge for popular ones.
      */
     @SuppressWarnings("unchecked")
     private <T extends Retained> T section(int number, Function<ByteSource, T> decoder) {

@@ -4,7 +4,9 @@ import dev.ledgerline.api.schema.TableDefinition;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** How a plan is written: a header, chunks of files that may be encoded in parallel and sent in any order, a trailer. */
+/**
+ * How a plan is written: a header, chunks of files that may be encoded in parallel and sent in any order, a trailer.
+ */
 public interface PlanFormat {
     /** One {@code add} line a file, then the {@code end} line. */
     static PlanFormat jsonLines(TableDefinition table, long version, boolean withStats) {

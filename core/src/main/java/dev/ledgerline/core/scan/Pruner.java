@@ -17,7 +17,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Finds a plan's rows in waves. A wave prunes sections in parallel until it has found enough, so memory is bounded by
- * a wave and no thread is held between two. A plan is urgent until it proves large or costly, or has to read much for lack of an index. For one thread at a time.
+ * a wave and no thread is held between two. A plan is urgent until it proves large or costly, or has to read much for
+ * lack of an index. For one thread at a time.
  */
 final class Pruner implements AutoCloseable {
     /** A plan of up to this many files is small. */

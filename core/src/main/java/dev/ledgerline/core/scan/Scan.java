@@ -43,8 +43,9 @@ public final class Scan implements AutoCloseable {
     }
 
     /**
-     * The next bytes, valid until the next call, or null after the trailer. The first call reads the first files too, so
-     * damage shows before anything is sent. After a failure the scan is of no more use: it never skips files silently.
+     * The next bytes, valid until the next call, or null after the trailer. The first call reads the first files too,
+     * so damage shows before anything is sent. After a failure the scan is of no more use: it never skips files
+     * silently.
      */
     public @Nullable ByteBuffer next() {
         if (broken) {

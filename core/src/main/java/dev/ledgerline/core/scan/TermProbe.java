@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
-/** One term on one section: answered by the parts' bounds if they decide, else by the index or the blocks, whichever is cheaper. */
+/**
+ * One term on one section: answered by the parts' bounds if they decide, else by the index or the blocks, whichever is
+ * cheaper.
+ */
 final class TermProbe implements Probe {
     /** Reading and testing a block takes about as long as this many leaves of an index. */
     private static final int LEAVES_PER_BLOCK = 16;

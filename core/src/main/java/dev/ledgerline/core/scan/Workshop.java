@@ -16,7 +16,9 @@ final class Workshop {
     final Indexer indexer;
     final FullScans fullScans;
     final Seats seats;
-    /** What large plans may hold beyond a chunk each, so that stalled readers leave memory for small plans and indexes. */
+    /**
+     * What large plans may hold beyond a chunk each, so that stalled readers leave memory for small plans and indexes.
+     */
     final Semaphore readAheadKibibytes;
 
     private final Deque<Tools> idleTools = new ArrayDeque<>();

@@ -47,7 +47,9 @@ public final class Head {
         return Objects.requireNonNull(state.get());
     }
 
-    /** A state that holds every slot that was in the log when this call began. Callers that wait together share a probe. */
+    /**
+     * A state that holds every slot that was in the log when this call began. Callers that wait together share a probe.
+     */
     public TableState current() {
         Probe probe = new Probe();
         if (!probes.await(probe, false)) {

@@ -23,8 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Puts proposals in order and writes them to the log, as many to a slot as are waiting.
  *
- * <p>It has no thread: one of the waiting proposers writes a slot for them all. Being the sequencer is only a way to avoid losing races: each slot
- * is created if absent, so a process that wrongly believes it leads finds out before it has answered anyone.
+ * <p>It has no thread: one of the waiting proposers writes a slot for them all. Being the sequencer is only a way to
+ * avoid losing races: each slot is created if absent, so a process that wrongly believes it leads finds out before it
+ * has answered anyone.
  */
 public final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
@@ -98,7 +99,8 @@ public final class Sequencer {
     }
 
     /**
-     * Runs {@code work}, whose proposals are refused once {@code term} has ended, even if this process leads again by then.
+     * Runs {@code work}, whose proposals are refused once {@code term} has ended, even if this process leads again by
+     * then.
      */
     public <T> T inTerm(long term, Supplier<T> work) {
         confinement.set(term);

@@ -47,7 +47,9 @@ public record TableLog(
         return storage.platform().nowMillis();
     }
 
-    /** Whether the objects of a job that began at {@code bornSlot} can still enter the log. If not, they may be gone. */
+    /**
+     * Whether the objects of a job that began at {@code bornSlot} can still enter the log. If not, they may be gone.
+     */
     public static boolean isFresh(TableState state, long bornSlot) {
         return bornSlot
                 >= Math.max(state.createdSlot(), state.upkeep().cleanup().horizonSlot());

@@ -53,7 +53,9 @@ public final class PathSet {
         return size;
     }
 
-    /** The rows of {@code target}, dead ones included, that hold one of these paths. The caller must not change them. */
+    /**
+     * The rows of {@code target}, dead ones included, that hold one of these paths. The caller must not change them.
+     */
     public RoaringBitmap rowsIn(RunRef target) {
         search(List.of(target));
         return found.getOrDefault(target.id(), NOWHERE);

@@ -84,8 +84,8 @@ public final class CacheFile {
     }
 
     /**
-     * Lets {@link LocalDisk#findCacheFile} find this finished file, also after a restart, in place of any other with the
-     * key. Call it once.
+     * Lets {@link LocalDisk#findCacheFile} find this finished file, also after a restart, in place of any other with
+     * the key. Call it once.
      *
      * @param key up to 150 letters, digits and {@code . _ = -}
      * @return false if the file is gone

@@ -18,7 +18,9 @@ import java.util.Set;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
-/** A store in a directory, local or shared. Each object is a file, published by a hard link (see {@link PendingFile}). */
+/**
+ * A store in a directory, local or shared. Each object is a file, published by a hard link (see {@link PendingFile}).
+ */
 final class DirectoryStore implements Store {
     private static final int FETCHED_PIECE_BYTES = 32 << 10;
 

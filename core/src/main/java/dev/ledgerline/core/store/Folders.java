@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Makes, syncs and removes the folders of a directory store, and keeps symbolic links out. Thread-safe. */
 final class Folders {
     /**
-     * A folder whose own path is known to be durable. Any process may remove an empty folder and make it again, unsynced,
-     * so the folder is known by its inode. The open handle keeps that inode's number from being used again.
+     * A folder whose own path is known to be durable. Any process may remove an empty folder and make it again,
+     * unsynced, so the folder is known by its inode. The open handle keeps that inode's number from being used again.
      */
     private record Anchor(@Nullable Object inode, FileChannel handle) {}
 

@@ -67,8 +67,8 @@ public interface Store {
     void distrust(String name);
 
     /**
-     * The first {@code limit} names that start with {@code prefix} and come after {@code startAfter} (empty for all), at
-     * any depth, in UTF-8 order.
+     * The first {@code limit} names that start with {@code prefix} and come after {@code startAfter} (empty for all),
+     * at any depth, in UTF-8 order.
      */
     List<String> list(String prefix, String startAfter, int limit);
 

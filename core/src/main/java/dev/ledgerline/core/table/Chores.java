@@ -14,7 +14,9 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One table's background work, in rounds that never throw. A kind of work that fails rests before it is tried again. */
+/**
+ * One table's background work, in rounds that never throw. A kind of work that fails rests before it is tried again.
+ */
 final class Chores {
     private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);

@@ -56,7 +56,9 @@ public final class Ledger implements AutoCloseable {
         this.nextDiscoveryNanos = resources.platform().nanoTime();
     }
 
-    /** A ledger that is no coordinator. Its writes are as safe, but take a table away from the one that sequences it. */
+    /**
+     * A ledger that is no coordinator. Its writes are as safe, but take a table away from the one that sequences it.
+     */
     public static Ledger embedded(Store root, Resources resources) {
         return new Ledger(root, resources, Peers.NONE);
     }

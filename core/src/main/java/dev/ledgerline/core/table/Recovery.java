@@ -51,7 +51,8 @@ final class Recovery {
     }
 
     /**
-     * Runs {@code work}, and again after each fallback, or if cleanup overtook it. It must fetch the table's state itself.
+     * Runs {@code work}, and again after each fallback, or if cleanup overtook it. It must fetch the table's state
+     * itself.
      */
     <T> T around(Supplier<T> work) {
         Map<Encounter, Integer> met = new HashMap<>();

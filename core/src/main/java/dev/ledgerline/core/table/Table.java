@@ -145,7 +145,9 @@ public final class Table {
         return commits.alter(change, options);
     }
 
-    /** Commits a new version with the files of {@code version}. Plain commits that race with it are ordered after it. */
+    /**
+     * Commits a new version with the files of {@code version}. Plain commits that race with it are ordered after it.
+     */
     public long restore(long version, CommitOptions options) {
         return withHead(head -> commits.restore(head, version, options));
     }
@@ -155,7 +157,9 @@ public final class Table {
         router.send(new Request.Drop(table.current().id()));
     }
 
-    /** Writes a checkpoint of the newest version and returns that version. A full one shares no object with any other. */
+    /**
+     * Writes a checkpoint of the newest version and returns that version. A full one shares no object with any other.
+     */
     public long checkpoint(boolean full) {
         table.current();
         return router.send(new Request.Checkpoint(full));
@@ -167,7 +171,10 @@ public final class Table {
                 : commits(version, version).get(0);
     }
 
-    /** The versions from {@code first}, which is not 0, towards {@code last}: at least one, and as many as are cheap to hold. */
+    /**
+     * The versions from {@code first}, which is not 0, towards {@code last}: at least one, and as many as are cheap to
+     * hold.
+     */
     public List<CommitView> commits(long first, long last) {
         return withHead(head -> chronicle.commits(head, first, last));
     }
@@ -180,7 +187,9 @@ public final class Table {
         return withHead(head -> chronicle.history(head, beforeVersion, limit));
     }
 
-    /** Checks every sum of the newest version, and compares its files with a replay of the log alone. Writes nothing. */
+    /**
+     * Checks every sum of the newest version, and compares its files with a replay of the log alone. Writes nothing.
+     */
     public VerifyReport verify() {
         return Verifier.verify(table);
     }

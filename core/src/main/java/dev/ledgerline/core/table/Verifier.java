@@ -107,8 +107,8 @@ final class Verifier {
     }
 
     /**
-     * Replays in legs, so that memory is bounded and nothing has to be written. Where a leg ends, it is compared with the
-     * state that a read would get, and that state begins the next leg.
+     * Replays in legs, so that memory is bounded and nothing has to be written. Where a leg ends, it is compared with
+     * the state that a read would get, and that state begins the next leg.
      */
     private void compareWithReplay(TableState head, long startSlot) {
         History history = table.history();
@@ -142,7 +142,9 @@ final class Verifier {
         }
     }
 
-    /** A sum over the adds, statistics included, leaving out the runs that {@code other} has with the same dead rows. */
+    /**
+     * A sum over the adds, statistics included, leaving out the runs that {@code other} has with the same dead rows.
+     */
     private ActionsDigest digest(Snapshot files, Snapshot other) {
         List<LiveRun> runs =
                 files.runs().stream().filter(run -> !isIn(other, run)).toList();

@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches, ahead of need, what plans and commits read at random: the paths, filters and footers of the live runs. From a
- * remote store they go to the local disk, and from a directory to the page cache. A plan of 600 scattered files would
+ * Fetches, ahead of need, what plans and commits read at random: the paths, filters and footers of the live runs. From
+ * a remote store they go to the local disk, and from a directory to the page cache. A plan of 600 scattered files would
  * otherwise wait for 600 requests or seeks. One thread at a time.
  */
 final class Warmer {

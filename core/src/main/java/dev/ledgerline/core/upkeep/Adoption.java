@@ -24,7 +24,9 @@ final class Adoption implements Proposal {
         this.stillWanted = stillWanted;
     }
 
-    /** Returns whether it was adopted. After any other outcome {@code relayout} is spent, and cleanup takes its objects. */
+    /**
+     * Returns whether it was adopted. After any other outcome {@code relayout} is spent, and cleanup takes its objects.
+     */
     static boolean submit(TableLog table, Relayout relayout, Predicate<TableState> stillWanted) {
         return new Adoption(List.of(), relayout, stillWanted).submitTo(table);
     }

@@ -36,7 +36,10 @@ public final class Compactor {
     public static final long LARGE_ROWS = 300_000;
 
     private static final int MIN_UNSAVED_DEAD_ROWS = 256;
-    /** A merge of records keeps only one core busy, so with this much memory a full rewrite has it run beside the files'. */
+    /**
+     * A merge of records keeps only one core busy, so with this much memory a full rewrite has it run beside the
+     * files'.
+     */
     private static final long SIDE_BY_SIDE_BYTES = 32 << 20;
 
     public enum Lane {
@@ -96,7 +99,8 @@ public final class Compactor {
     }
 
     /**
-     * Rewrites every stored run, and then writes a checkpoint that shares nothing with earlier ones. Returns its version.
+     * Rewrites every stored run, and then writes a checkpoint that shares nothing with earlier ones. Returns its
+     * version.
      */
     public long rewriteAll(Checkpointer checkpointer) {
         List<Lock> locks = Stream.of(Lane.values()).map(lanes::get).toList();

@@ -8,7 +8,9 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.StringJoiner;
 
-/** A data file with real rows, and the statistics that an imperfect writer gathered from them. Keys are column names. */
+/**
+ * A data file with real rows, and the statistics that an imperfect writer gathered from them. Keys are column names.
+ */
 record ModelFile(
         String path,
         List<Map<String, Object>> rows,

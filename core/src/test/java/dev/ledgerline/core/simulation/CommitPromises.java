@@ -100,7 +100,9 @@ final class CommitPromises {
         }
     }
 
-    /** Commits that raced with it count as later, so it is judged against each version that it may have started from. */
+    /**
+     * Commits that raced with it count as later, so it is judged against each version that it may have started from.
+     */
     record ARestoreBringsItsVersionBack(Truth truth) implements Promise {
         @Override
         public void landed(Truth.Version version) {

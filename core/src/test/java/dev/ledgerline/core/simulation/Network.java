@@ -16,7 +16,10 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** The coordinators, and the calls to them. A call runs as a task of the coordinator, and outlives a caller that gives up. */
+/**
+ * The coordinators, and the calls to them. A call runs as a task of the coordinator, and outlives a caller that gives
+ * up.
+ */
 final class Network {
     private static final Duration PING = Duration.ofMillis(500);
     private static final int CLIENT_PINGS = 6;

@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** One seed's story: load and faults together, then calm, in which the cluster must work again and have lost nothing. */
+/**
+ * One seed's story: load and faults together, then calm, in which the cluster must work again and have lost nothing.
+ */
 final class Simulation {
 
     /** Outlasts every pause that the storm began. */

@@ -79,7 +79,9 @@ final class DeltaSchema {
                 "createdTime", createdMillis);
     }
 
-    /** Keeps comments and column mapping. Other metadata, such as a generation rule, would need a feature of its own. */
+    /**
+     * Keeps comments and column mapping. Other metadata, such as a generation rule, would need a feature of its own.
+     */
     private Field exported(Field field) {
         Map<String, Object> metadata = new LinkedHashMap<>(field.metadata());
         metadata.keySet().retainAll(mapped ? List.of("comment", Field.FIELD_ID_KEY) : List.of("comment"));

@@ -124,7 +124,9 @@ public final class DeltaImport {
         }
     }
 
-    /** The Delta version that the table holds, or -1. Every import checks the commit before it, so one look is enough. */
+    /**
+     * The Delta version that the table holds, or -1. Every import checks the commit before it, so one look is enough.
+     */
     private long importedVersion(Table table, TableInfo info) {
         String name = "The table '" + table.name() + "' ";
         if (!source.location().equals(info.definition().root())) {

@@ -82,7 +82,9 @@ public final class FileScan {
                 .formatted(engine.fileList(paths), schema);
     }
 
-    /** Old writers order text as signed bytes, and any may misorder INT96. DuckDB skips row groups by both all the same. */
+    /**
+     * Old writers order text as signed bytes, and any may misorder INT96. DuckDB skips row groups by both all the same.
+     */
     private static boolean mayHaveUnorderedBounds(DataType type) {
         if (type instanceof DataType.Struct struct) {
             return struct.fields().stream().anyMatch(field -> mayHaveUnorderedBounds(field.type()));

@@ -25,7 +25,9 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
-/** Spells a bound from a Parquet footer as JSON, or as null if it is in any doubt. Times have no zone, and sort as text. */
+/**
+ * Spells a bound from a Parquet footer as JSON, or as null if it is in any doubt. Times have no zone, and sort as text.
+ */
 final class StoredBound {
     private StoredBound() {}
 

@@ -96,9 +96,11 @@ public final class Engine implements AutoCloseable {
     }
 
     /**
-     * Reads a result of any length as it is computed. Nothing else may run on this connection until {@code reader} returns.
+     * Reads a result of any length as it is computed. Nothing else may run on this connection until {@code reader}
+     * returns.
      *
-     * @return false if the query failed before its first row: the driver then loses the cause, which {@link #read} gives
+     * @return false if the query failed before its first row: the driver then loses the cause, which {@link #read}
+     *     gives
      */
     public boolean tryStream(String sql, Use<ResultSet> reader) {
         try {

@@ -8,8 +8,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Runs a bounded number of jobs at once for one submitting thread, and fails as the earliest submitted of the failed jobs
- * did. None is running once {@link #close} has returned or thrown.
+ * Runs a bounded number of jobs at once for one submitting thread, and fails as the earliest submitted of the failed
+ * jobs did. None is running once {@link #close} has returned or thrown.
  */
 public final class Jobs implements AutoCloseable {
     private final int limit;

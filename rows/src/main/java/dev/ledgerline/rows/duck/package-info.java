@@ -1,2 +1,4 @@
-/** Embedded DuckDB: a private database for each operation, and the SQL text for Ledgerline's names, types and values. */
+/**
+ * Embedded DuckDB: a private database for each operation, and the SQL text for Ledgerline's names, types and values.
+ */
 package dev.ledgerline.rows.duck;

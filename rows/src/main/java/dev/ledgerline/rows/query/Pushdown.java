@@ -18,8 +18,8 @@ import java.util.Optional;
  * Finds, for each table in a query, a condition that every row which matters to the result satisfies.
  *
  * <p>Whether a filter may move through a join, subquery, window or aggregate is for DuckDB's optimiser to say. The
- * query is planned over empty stand-ins, each behind a {@code LIMIT} that no filter may pass, and whatever comes to rest
- * on that limit is translated. By then constants are folded, and casts and collations are explicit calls.
+ * query is planned over empty stand-ins, each behind a {@code LIMIT} that no filter may pass, and whatever comes to
+ * rest on that limit is translated. By then constants are folded, and casts and collations are explicit calls.
  */
 public final class Pushdown {
     /** The condition of a table whose every file is needed. */

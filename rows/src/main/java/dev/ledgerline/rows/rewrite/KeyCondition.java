@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * A scan condition that holds for every key of a source. It prunes the candidate files, and it is what makes two upserts
- * of one new key conflict. Each key column gives a list of its values or, if those are too many, of ranges.
+ * A scan condition that holds for every key of a source. It prunes the candidate files, and it is what makes two
+ * upserts of one new key conflict. Each key column gives a list of its values or, if those are too many, of ranges.
  */
 final class KeyCondition {
     /** These are shared among the key columns, and stay well within a coordinator's limits. */

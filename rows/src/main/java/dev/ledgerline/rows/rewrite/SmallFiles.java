@@ -41,7 +41,9 @@ final class SmallFiles {
         this.packer = packer;
     }
 
-    /** Passes on batches that hold at most one bin of each partition. The engine is busy until the last has returned. */
+    /**
+     * Passes on batches that hold at most one bin of each partition. The engine is busy until the last has returned.
+     */
     static void forEachBatch(Engine engine, Plan plan, long targetBytes, Consumer<List<DataFile>> packer) {
         String files = engine.fill("part VARCHAR, arrived BIGINT, path VARCHAR, size BIGINT, root VARCHAR", rows -> {
             for (DataFile file : plan) {

@@ -12,7 +12,10 @@ import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The notes that the processes of one merge leave for each other, under {@code _staging/<merge>/} in the table's folder. */
+/**
+ * The notes that the processes of one merge leave for each other, under {@code _staging/<merge>/} in the table's
+ * folder.
+ */
 final class Staging {
     static final String FOLDER = "_staging/";
     private static final String LISTING = "files-";

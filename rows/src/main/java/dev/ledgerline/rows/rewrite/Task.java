@@ -75,7 +75,9 @@ public final class Task {
         return lease.kind().equals(Lease.MERGE) && Work.isDescribedBy(lease.work());
     }
 
-    /** Carries out a leased task. If the rows themselves are at fault, every attempt would fail, so the merge is ended. */
+    /**
+     * Carries out a leased task. If the rows themselves are at fault, every attempt would fail, so the merge is ended.
+     */
     public static void carryOut(LedgerlineClient client, Lease lease) {
         TableClient table = client.table(lease.table());
         MergeClient merge = table.merge(lease.id());

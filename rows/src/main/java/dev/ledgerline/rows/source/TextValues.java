@@ -34,7 +34,9 @@ final class TextValues {
         this.times = times;
     }
 
-    /** A scalar as its usual Java type, with timestamps in UTC; a nested value as JSON text whose scalars are strings. */
+    /**
+     * A scalar as its usual Java type, with timestamps in UTC; a nested value as JSON text whose scalars are strings.
+     */
     @Nullable
     Object convert(Object value, DataType type) {
         if (type == Primitive.STRING && value instanceof String) {

@@ -117,7 +117,9 @@ public final class ListingReply {
         });
     }
 
-    /** Stays on this thread while the socket takes each piece at once, since waking another takes as long as a piece. */
+    /**
+     * Stays on this thread while the socket takes each piece at once, since waking another takes as long as a piece.
+     */
     private void sendNext(Listing.Source source) {
         for (int turn = 0; turn < PIECES_PER_TURN; turn++) {
             ByteBuffer piece = pull(source);

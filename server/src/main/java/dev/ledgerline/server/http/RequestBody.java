@@ -86,7 +86,9 @@ public final class RequestBody {
         });
     }
 
-    /** Reads until the buffer holds at least {@code wantedBytes} or the body ends, then runs a step that must not block. */
+    /**
+     * Reads until the buffer holds at least {@code wantedBytes} or the body ends, then runs a step that must not block.
+     */
     public void fill(int wantedBytes, Runnable then) {
         if (!started) {
             refuseIfCompressed();

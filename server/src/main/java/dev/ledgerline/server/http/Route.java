@@ -14,7 +14,9 @@ import java.util.function.Consumer;
 public record Route(
         String name, String method, String path, Role role, List<String> parameters, Consumer<Exchange> action) {
 
-    /** {@code request} is a method, a path and any parameters, as in {@code GET /v1/tables/{table}?version&timestamp}. */
+    /**
+     * {@code request} is a method, a path and any parameters, as in {@code GET /v1/tables/{table}?version&timestamp}.
+     */
     public static Route of(String name, String request, Role role, Consumer<Exchange> action) {
         List<String> words = List.of(request.split("[ ?&]", -1));
         return new Route(name, words.get(0), words.get(1), role, words.subList(2, words.size()), action);

@@ -12,7 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The indexes that are wanted, first come first served unless plans wait for them, and the builders that work through them. Thread-safe. */
+/**
+ * The indexes that are wanted, first come first served unless plans wait for them, and the builders that work through
+ * them. Thread-safe.
+ */
 final class BuildQueue {
     private static final int MOST_JOBS = 16_384;
     /** When the disk cannot hold every index that is asked for, this keeps the builders from chasing their tails. */

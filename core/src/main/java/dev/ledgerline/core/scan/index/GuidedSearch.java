@@ -4,8 +4,8 @@ import dev.ledgerline.core.scan.interval.BranchFree;
 import java.util.Arrays;
 
 /**
- * Finds many keys in a sorted array. A table over equal cells of the array's range says where to start, so evenly spread
- * keys take two or three steps, and keys that crowd in a few cells take a whole binary search. Immutable.
+ * Finds many keys in a sorted array. A table over equal cells of the array's range says where to start, so evenly
+ * spread keys take two or three steps, and keys that crowd in a few cells take a whole binary search. Immutable.
  */
 final class GuidedSearch {
     /** Up to this part of the keys at each end may lie outside the cells. */

@@ -63,7 +63,9 @@ final class ByteIntervals extends Intervals {
         }
     }
 
-    /** The usual case on its own: adds rows while both ends are there, and too short to be cut. Returns the next row. */
+    /**
+     * The usual case on its own: adds rows while both ends are there, and too short to be cut. Returns the next row.
+     */
     private int addShortTexts(BytesVector lows, BytesVector highs, int from, int to) {
         int row = from;
         int at = usedBytes();

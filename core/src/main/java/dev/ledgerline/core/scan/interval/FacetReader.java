@@ -66,7 +66,9 @@ public final class FacetReader {
         return intervals;
     }
 
-    /** Narrows the first {@code count} of {@code rows}, which are few and ascend, to those that pass, and counts those. */
+    /**
+     * Narrows the first {@code count} of {@code rows}, which are few and ascend, to those that pass, and counts those.
+     */
     public int selectAmong(Filter filter, Part part, int block, int[] rows, int count) {
         FacetStreams streams = filter.streams();
         Kind kind = streams.low == null ? Kind.LONG : streams.low.kind();

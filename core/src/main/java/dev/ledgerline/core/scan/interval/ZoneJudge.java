@@ -10,7 +10,8 @@ import java.util.function.Function;
 
 /**
  * Judges zones (a run's parts, or a part's blocks) by their bounds. A wider interval passes whatever a narrower one
- * does, so no file passes if the widest that the bounds allow fails, and all pass if the narrowest does. For one thread.
+ * does, so no file passes if the widest that the bounds allow fails, and all pass if the narrowest does. For one
+ * thread.
  */
 public final class ZoneJudge {
     private final Buffers buffers = new Buffers();
