@@ -38,29 +38,7 @@ public final class Report {
                     load.duration().toSeconds(),
                     load.warmUp().toSeconds());
         }
-        print(
-                out,
-                "%-16s %9s %9s %9s %9s %9s %11s",
-                "class",
-                "requests",
-                "p50 ms",
-                "p99 ms",
-                "max ms",
-                "refusals",
-                "most files");
-        measured.forEach((type, seen) -> {
-            Latencies waits = Latencies.ofWaits(seen);
-            print(
-                    out,
-                    "%-16s %,9d %9.1f %9.1f %9.1f %,9d %,11d",
-                    type,
-                    waits.count(),
-                    waits.p50(),
-                    waits.p99(),
-                    waits.max(),
-                    seen.stream().mapToLong(Observation::refusals).sum(),
-                    seen.stream().mapToLong(Observation::files).max().orElse(0));
-        });
+        printClasses(out);
         out.println();
         printHeadline(out);
         printLargePlans(out, RequestClass.LAST_HOUR);
@@ -70,14 +48,7 @@ public final class Report {
             printLongestPause(out);
         }
         if (Double.isInfinite(load.smallPlanRate())) {
-            long plans = measured.keySet().stream()
-                    .filter(RequestClass::isSmallPlan)
-                    .mapToLong(type -> succeeded(type).size())
-                    .sum();
-            print(
-                    out,
-                    "Small plans answered: %,.0f a second",
-                    plans * 1e3 / Math.max(1, load.duration().toMillis()));
+            printSmallPlanRate(out);
         }
         for (MergeTimes merge : MergeTimes.of(history)) {
             print(
@@ -140,6 +111,43 @@ public final class Report {
                             waits.max(),
                             seen.stream().mapToLong(Observation::refusals).sum());
                 }));
+    }
+
+    private void printClasses(PrintWriter out) {
+        print(
+                out,
+                "%-16s %9s %9s %9s %9s %9s %11s",
+                "class",
+                "requests",
+                "p50 ms",
+                "p99 ms",
+                "max ms",
+                "refusals",
+                "most files");
+        measured.forEach((type, seen) -> {
+            Latencies waits = Latencies.ofWaits(seen);
+            print(
+                    out,
+                    "%-16s %,9d %9.1f %9.1f %9.1f %,9d %,11d",
+                    type,
+                    waits.count(),
+                    waits.p50(),
+                    waits.p99(),
+                    waits.max(),
+                    seen.stream().mapToLong(Observation::refusals).sum(),
+                    seen.stream().mapToLong(Observation::files).max().orElse(0));
+        });
+    }
+
+    private void printSmallPlanRate(PrintWriter out) {
+        long plans = measured.keySet().stream()
+                .filter(RequestClass::isSmallPlan)
+                .mapToLong(type -> succeeded(type).size())
+                .sum();
+        print(
+                out,
+                "Small plans answered: %,.0f a second",
+                plans * 1e3 / Math.max(1, history.header().load().duration().toMillis()));
     }
 
     private void printHeadline(PrintWriter out) {

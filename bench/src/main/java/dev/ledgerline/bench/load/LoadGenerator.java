@@ -10,6 +10,7 @@ import dev.ledgerline.bench.model.Queries;
 import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.client.PlanFormat;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Stores;
 import java.time.Instant;
@@ -65,7 +66,7 @@ public final class LoadGenerator {
     }
 
     private static Runs runs(Session session, Resources resources) {
-        return new Runs(Stores.open(session.table().describe().location()).under("_ledgerline"), resources);
+        return new Runs(Stores.open(session.table().describe().location()).under(Storage.FOLDER), resources);
     }
 
     private static void requireMergesFit(Session session) {

@@ -1,5 +1,7 @@
 package dev.ledgerline.bench.model;
 
+import static dev.ledgerline.bench.model.Spelling.ascii;
+
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 
@@ -141,9 +143,5 @@ public final class FileNames {
     private static int put(byte[] text, byte[] into, int at) {
         System.arraycopy(text, 0, into, at, text.length);
         return at + text.length;
-    }
-
-    private static byte[] ascii(String text) {
-        return text.getBytes(StandardCharsets.US_ASCII);
     }
 }

@@ -1,8 +1,9 @@
 package dev.ledgerline.bench.model;
 
+import static dev.ledgerline.bench.model.Spelling.ascii;
+
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -57,7 +58,7 @@ public enum Shape {
     private static final byte[][] WORDS = Arrays.stream(("accepted archived boarded booked cancelled collected delayed"
                             + " delivered inspected loaded pending refused stored transferred unloaded weighed")
                     .split(" ", -1))
-            .map(Shape::ascii)
+            .map(Spelling::ascii)
             .toArray(byte[][]::new);
 
     @SuppressWarnings("ImmutableEnumChecker") // Scalar types are immutable.
@@ -128,9 +129,5 @@ public enum Shape {
             into[prefix.length + digit] = HEX_DIGITS[(int) (value >>> (4 * (digits - 1 - digit))) & 15];
         }
         return prefix.length + digits;
-    }
-
-    private static byte[] ascii(String text) {
-        return text.getBytes(StandardCharsets.US_ASCII);
     }
 }

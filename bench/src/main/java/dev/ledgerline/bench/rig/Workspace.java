@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.synth.Synthesizer;
 import dev.ledgerline.command.Launcher;
+import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,7 +69,7 @@ public final class Workspace implements AutoCloseable {
 
     /** With a hard-linked copy of a table, so that the original stays as it is. */
     public static Workspace copyOf(Path parent, Path store, String table) {
-        if (table.contains("/") || !Files.isDirectory(store.resolve(table).resolve("_ledgerline"))) {
+        if (table.contains("/") || !Files.isDirectory(store.resolve(table).resolve(Storage.FOLDER))) {
             throw LedgerlineException.badRequest(
                     "There is no table '" + table + "' in " + store + ". Write one with `synth`.");
         }

@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /** What a path must be. Vacuum deletes files by these names, so none may lead out of the table's data. */
 public final class PathRules {
-    static final int LONGEST_PATH_BYTES = 1024;
+    public static final int LONGEST_PATH_BYTES = 1024;
     private static final byte[] METADATA_FOLDER = JsonBuffer.literal("_ledgerline");
 
     private static final String NOT_TEXT = "is not valid Unicode of at most " + LONGEST_PATH_BYTES + " bytes";

@@ -9,7 +9,6 @@ import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.replay.Versions;
-import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Proposal;
@@ -20,14 +19,10 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.upkeep.Checkpointer;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns requests into versions, in the process that sequences. Thread-safe. */
 public final class Committer {
-    /** Look-ups that the sequencer may do itself: about a millisecond's worth. */
-    private static final long QUICK_PROBES = 20_000;
-
     private static final int QUICK_VERSIONS = 16;
     private static final int MAX_APPS = 10_000;
 
@@ -166,7 +161,7 @@ public final class Committer {
             if (request.merge() != null && draft.merge(request.merge()).isEmpty()) {
                 throw LedgerlineException.notFound("Merge " + request.merge() + " was abandoned or has expired.");
             }
-            runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
+            change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
             requireUnused(draft);
             if (request.restoredVersion() != null && request.restoredVersion() < draft.oldestVersion()) {
                 throw Versions.expired("Version " + request.restoredVersion(), draft);
@@ -196,7 +191,7 @@ public final class Committer {
         }
 
         private void requireUnused(TableState draft) {
-            if (runs().anyMatch(run -> draft.layout().holds(run.id()))) {
+            if (change.runs().anyMatch(run -> draft.layout().holds(run.id()))) {
                 throw SingleUse.used();
             }
         }
@@ -232,17 +227,14 @@ public final class Committer {
 
         /** Its runs may be gone, so there is no point in reading them. */
         private boolean isStale(TableState state) {
-            return runs().anyMatch(run -> !TableLog.isFresh(state, run.id().bornSlot()));
+            return change.runs()
+                    .anyMatch(run -> !TableLog.isFresh(state, run.id().bornSlot()));
         }
 
         private boolean isClaimed(TableState state) {
             List<Claim> claims = state.layout().claims();
             return !claims.isEmpty()
                     && resolution.adds().meets(claims.stream().map(Claim::ref).toList());
-        }
-
-        private Stream<RunRef> runs() {
-            return Stream.concat(change.adds().stream(), change.removes().stream());
         }
 
         private LedgerlineException conflict(String reason, TableState draft) {

@@ -19,7 +19,6 @@ import dev.ledgerline.core.state.TableState;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Checks runs that were written elsewhere, before they are trusted like the coordinator's own. */
 public final class Handles {
@@ -32,7 +31,7 @@ public final class Handles {
     public static Change accept(Storage storage, TableState state, byte[] handle) {
         try {
             Change change = Change.fromBytes(handle);
-            List<RunRef> runs = runsOf(change);
+            List<RunRef> runs = change.runs().toList();
             if (runs.size() > MAX_RUNS) {
                 throw LedgerlineException.tooLarge("A handle names at most " + MAX_RUNS + " runs.");
             }
@@ -83,7 +82,7 @@ public final class Handles {
     }
 
     private static void readPaths(Storage storage, Change change, String what, Consumer<EntryCursor> check) {
-        List<RunRef> runs = runsOf(change);
+        List<RunRef> runs = change.runs().toList();
         long bytes = PathSet.readAheadBytes(storage, runs.size());
         try (Reservation unused =
                 storage.resources().memory().reserve(MemoryBudget.Use.COMMIT, "checking paths", bytes)) {
@@ -96,9 +95,5 @@ public final class Handles {
                 check.accept(paths.cursor());
             }
         }
-    }
-
-    private static List<RunRef> runsOf(Change change) {
-        return Stream.concat(change.adds().stream(), change.removes().stream()).toList();
     }
 }

@@ -10,7 +10,6 @@ import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.sort.Change;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that happened to a table. Only {@link Created} and {@link Commit} have a version. */
@@ -52,7 +51,7 @@ public sealed interface Entry {
             implements Entry {
         /** The bytes of the runs that travel in the log. */
         public long inlineBytes() {
-            return Stream.concat(change.adds().stream(), change.removes().stream())
+            return change.runs()
                     .filter(RunRef::isInline)
                     .mapToLong(RunRef::bytes)
                     .sum();

@@ -12,13 +12,13 @@ public enum Kind {
     BYTES;
 
     /** An empty vector of each kind, by code. */
-    static Vector[] newVectors() {
+    public static Vector[] newVectors() {
         return new Vector[] {LONG.newVector(), DOUBLE.newVector(), INT128.newVector(), BYTES.newVector()};
     }
 
     /** The stored form, and the place in {@link #newVectors}. */
     @SuppressWarnings("EnumOrdinal")
-    int code() {
+    public int code() {
         return ordinal();
     }
 

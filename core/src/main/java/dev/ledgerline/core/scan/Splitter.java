@@ -2,6 +2,7 @@ package dev.ledgerline.core.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ledgerline.core.action.PathRules;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
@@ -22,7 +23,6 @@ final class Splitter {
     /** Beyond this many, more samples are not worth their reads. */
     private static final int AMPLE_SAMPLES = 1 << 16;
 
-    private static final int LONGEST_PATH_BYTES = 1024;
     private static final int BYTES_PER_SAMPLE = 32;
     private static final int SAMPLES_PER_READ = 512;
 
@@ -110,7 +110,7 @@ final class Splitter {
             EntryCursor entry = selection.run().entries(selection.rows());
             longest = entry.advance() ? Math.max(longest, entry.pathLength()) : longest;
         }
-        return Math.min(LONGEST_PATH_BYTES, 2 * longest);
+        return Math.min(PathRules.LONGEST_PATH_BYTES, 2 * longest);
     }
 
     private static void readPaths(List<Selection> selections, byte[][] into, int first) {

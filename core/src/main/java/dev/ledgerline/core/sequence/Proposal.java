@@ -7,6 +7,9 @@ import java.util.List;
 /** Something that wants into the log. */
 @FunctionalInterface
 public interface Proposal {
+    /** Look-ups of paths that {@link #decide} may do: about a millisecond's worth. */
+    long QUICK_PROBES = 20_000;
+
     /**
      * The entries to append to {@code draft}; none if there is nothing to do. Runs inside the sequencer, so it must be
      * quick. The draft may hold entries that never become durable, so it must leave nothing behind that rests on them.

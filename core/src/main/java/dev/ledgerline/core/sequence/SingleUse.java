@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
 
 /**
  * Keeps a stored run from entering the log twice. Cleanup takes a run that compaction has released to be dead for good,
@@ -118,9 +117,6 @@ public final class SingleUse {
     }
 
     private static List<RunId> stored(Change change) {
-        return Stream.concat(change.adds().stream(), change.removes().stream())
-                .filter(run -> !run.isInline())
-                .map(RunRef::id)
-                .toList();
+        return change.runs().filter(run -> !run.isInline()).map(RunRef::id).toList();
     }
 }

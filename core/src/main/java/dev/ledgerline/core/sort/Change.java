@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -43,6 +44,11 @@ public record Change(List<RunRef> adds, List<RunRef> removes, boolean dataChange
             digest += change.digest;
         }
         return new Change(adds, removes, dataChange, digest);
+    }
+
+    /** Those of adds, and then those of removes. */
+    public Stream<RunRef> runs() {
+        return Stream.concat(adds.stream(), removes.stream());
     }
 
     public long addCount() {

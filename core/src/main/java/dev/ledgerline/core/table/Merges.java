@@ -24,7 +24,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table's merges. Any coordinator serves any step of any of them. Thread-safe. */
@@ -127,8 +126,7 @@ public final class Merges {
             return;
         }
         requireTask(head, id, task);
-        if (Stream.concat(result.adds().stream(), result.removes().stream())
-                .anyMatch(run -> run.id().bornSlot() < merge.bornSlot())) {
+        if (result.runs().anyMatch(run -> run.id().bornSlot() < merge.bornSlot())) {
             throw LedgerlineException.badRequest(
                     "A result's runs must be written with the merge's slot, " + merge.bornSlot() + ".");
         }

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The sequencer's side of vacuum. Each step may be asked for twice. Thread-safe. */
 public final class Claims {
-    /** Look-ups that the sequencer may do itself. */
-    private static final long QUICK_PROBES = 20_000;
-
     private final TableLog table;
 
     public Claims(TableLog table) {

@@ -2,18 +2,13 @@ package dev.ledgerline.core.scan.interval;
 
 import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.Vector;
-import java.util.Arrays;
 
 /** Two vectors of each kind and intervals of each class, which one thread uses over and over. */
 final class Buffers {
-    private final Vector[] lows = vectorOfEachKind();
-    private final Vector[] highs = vectorOfEachKind();
+    private final Vector[] lows = Kind.newVectors();
+    private final Vector[] highs = Kind.newVectors();
     private final Intervals longIntervals = new LongIntervals();
     private final Intervals byteIntervals = new ByteIntervals();
-
-    private static Vector[] vectorOfEachKind() {
-        return Arrays.stream(Kind.values()).map(Kind::newVector).toArray(Vector[]::new);
-    }
 
     Vector emptyLows(Kind kind) {
         return emptied(lows, kind);
@@ -23,9 +18,8 @@ final class Buffers {
         return emptied(highs, kind);
     }
 
-    @SuppressWarnings("EnumOrdinal") // The arrays are made from Kind.values().
     private static Vector emptied(Vector[] vectors, Kind kind) {
-        Vector vector = vectors[kind.ordinal()];
+        Vector vector = vectors[kind.code()];
         vector.clear();
         return vector;
     }

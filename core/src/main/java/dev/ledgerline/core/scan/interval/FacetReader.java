@@ -10,7 +10,7 @@ import dev.ledgerline.core.run.Vector;
 
 /** Reads a block's statistics as intervals, one a row. For one thread. */
 public final class FacetReader {
-    public static final int MOST_BLOCK_ROWS = 4096;
+    public static final int MOST_BLOCK_ROWS = Part.MAX_BLOCK_ROWS;
 
     /** The most that {@link #selectAmong} takes. */
     public static final int FEW_ROWS = MOST_BLOCK_ROWS / 16;
