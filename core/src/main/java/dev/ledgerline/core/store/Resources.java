@@ -19,16 +19,21 @@ public record Resources(Platform platform, Cores cores, MemoryBudget memory, Cac
     /** Buffers come first in a small heap. In a large one, the cache makes better use of more. */
     private static final long BUFFERS_FIRST_BYTES = 64L << 20;
 
-    /** Takes {@code heapBytes} as the part of the heap that is the core's, and starts a thread for each processor. */
+    /** Each thread has a stack and small buffers that nothing reserves, so a small heap cannot serve many. */
+    private static final long HEAP_BYTES_PER_THREAD = 12L << 20;
+
+    private static final int ALWAYS_AFFORDABLE_THREADS = 4;
+
+    /** Takes {@code heapBytes} as the part of the heap that is the core's. */
     public static Resources open(long heapBytes, Path localDir, long spillCapBytes) {
         LocalDisk disk = LocalDisk.open(localDir, spillCapBytes);
-        return of(Platform.system(), Cores.pool(Runtime.getRuntime().availableProcessors()), heapBytes, disk);
+        return of(Platform.system(), coresFor(heapBytes), heapBytes, disk);
     }
 
     /** For tools: spills go to a new temporary directory, which closing removes. */
     public static Resources temporary(long heapBytes, long spillCapBytes) {
         LocalDisk disk = LocalDisk.temporary(spillCapBytes);
-        return of(Platform.system(), Cores.pool(Runtime.getRuntime().availableProcessors()), heapBytes, disk);
+        return of(Platform.system(), coresFor(heapBytes), heapBytes, disk);
     }
 
     /** Divides a heap between the budget and the cache. */
@@ -36,6 +41,15 @@ public record Resources(Platform platform, Cores cores, MemoryBudget memory, Cac
         long counted = heapBytes * COUNTED_PERCENT / 100 - Math.min(FIXED_BYTES, heapBytes / 16);
         long budget = Math.min(counted * 5 / 9, BUFFERS_FIRST_BYTES + counted * 2 / 5);
         return new Resources(platform, cores, new MemoryBudget(budget, platform), new Cache(counted - budget), disk);
+    }
+
+    private static Cores coresFor(long heapBytes) {
+        return Cores.pool(threadsFor(heapBytes, Runtime.getRuntime().availableProcessors()));
+    }
+
+    /** One for each processor, as far as the heap allows. */
+    static int threadsFor(long heapBytes, int processors) {
+        return (int) Math.min(processors, Math.max(ALWAYS_AFFORDABLE_THREADS, heapBytes / HEAP_BYTES_PER_THREAD));
     }
 
     @Override

@@ -5,6 +5,9 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionDigest;
 import dev.ledgerline.core.log.Layout;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.run.BlockReader;
@@ -27,6 +30,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Checks a table's stored objects, and its checkpoints against its log. */
@@ -35,6 +40,10 @@ final class Verifier {
     private static final int VALUES_AT_ONCE = 1 << 17;
 
     private static final int FEWEST_VALUES_PER_ROW = 32;
+
+    /** A step's values, and the blocks that they are decoded from. */
+    private static final long READER_BYTES = 20L * VALUES_AT_ONCE;
+
     private static final int MAX_PROBLEMS = 100;
     private static final int ATTEMPTS = 6;
 
@@ -87,16 +96,13 @@ final class Verifier {
 
     private void checkObjects(Layout layout) {
         List<RunRef> runs = layout.runs().filter(run -> !run.isInline()).toList();
-        storage.resources()
-                .cores()
-                .forEach(
-                        Cores.Priority.BULK,
-                        runs.size(),
-                        i -> check(() -> {
-                            Run run = storage.runs().open(runs.get(i));
-                            run.verify();
-                            objects.addAndGet(run.partCount());
-                        }));
+        readInParallel(
+                runs,
+                ref -> check(() -> {
+                    Run run = storage.runs().open(ref);
+                    run.verify();
+                    objects.addAndGet(run.partCount());
+                }));
         for (LiveRun run : layout.files().runs()) {
             DeadRows.Saved saved = run.dead().saved();
             if (saved != null) {
@@ -148,15 +154,38 @@ final class Verifier {
     private ActionsDigest digest(Snapshot files, Snapshot other) {
         List<LiveRun> runs =
                 files.runs().stream().filter(run -> !isIn(other, run)).toList();
-        LongAdder count = new LongAdder();
+        List<PartOfRun> parts = runs.stream()
+                .flatMap(run -> IntStream.range(0, run.ref().parts()).mapToObj(part -> new PartOfRun(run, part)))
+                .toList();
         LongAdder sum = new LongAdder();
+        readInParallel(parts, part -> sum.add(digest(storage.open(part.run()), part.number())));
+        long count =
+                runs.stream().mapToLong(run -> storage.open(run).liveRows()).sum();
+        return new ActionsDigest(count, sum.sum());
+    }
+
+    /** Uses as many cores as there is memory for, within half of the share, so that compaction can go on beside it. */
+    private <T> void readInParallel(List<T> items, Consumer<T> reader) {
+        if (items.isEmpty()) {
+            return;
+        }
         Cores cores = storage.resources().cores();
-        cores.forEach(Cores.Priority.BULK, runs.size(), i -> {
-            MaskedRun run = storage.open(runs.get(i));
-            count.add(run.liveRows());
-            cores.forEach(Cores.Priority.BULK, run.run().partCount(), part -> sum.add(digest(run, part)));
-        });
-        return new ActionsDigest(count.sum(), sum.sum());
+        MemoryBudget budget = storage.resources().memory();
+        long mostBytes = budget.shareBytes(Use.MAINTENANCE) / 2;
+        long readerBytes = Math.min(READER_BYTES, mostBytes);
+        try (Reservation memory = budget.reserve(Use.MAINTENANCE, "verifying a table", readerBytes)) {
+            int readers = (int) Math.min(Math.min(cores.count(), items.size()), mostBytes / readerBytes);
+            while (!memory.tryResize(readers * readerBytes)) {
+                readers--;
+            }
+            Queue<T> unread = new ConcurrentLinkedQueue<>(items);
+            // Readers run for long, so they stay off the pool that serves plans.
+            cores.forEachBlocking(readers, unused -> {
+                for (T item = unread.poll(); item != null; item = unread.poll()) {
+                    reader.accept(item);
+                }
+            });
+        }
     }
 
     private static long digest(MaskedRun masked, int part) {
@@ -193,6 +222,8 @@ final class Verifier {
             problems.add(e.detail());
         }
     }
+
+    private record PartOfRun(LiveRun run, int number) {}
 
     private record ActionsDigest(long count, long sum) {}
 }

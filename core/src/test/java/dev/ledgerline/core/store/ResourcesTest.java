@@ -1,0 +1,19 @@
+package dev.ledgerline.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ResourcesTest {
+    @Test
+    void aSmallHeapOnALargeMachineGetsFewThreads() {
+        assertThat(Resources.threadsFor(96L << 20, 128)).isEqualTo(8);
+        assertThat(Resources.threadsFor(16L << 20, 128)).isEqualTo(4);
+    }
+
+    @Test
+    void aHeapThatCanAffordItGetsAThreadForEachProcessor() {
+        assertThat(Resources.threadsFor(16L << 20, 2)).isEqualTo(2);
+        assertThat(Resources.threadsFor(512L << 20, 32)).isEqualTo(32);
+    }
+}
