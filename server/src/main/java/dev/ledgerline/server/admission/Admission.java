@@ -20,6 +20,8 @@ import java.util.List;
  * @param bodies bytes that were received and not yet used
  * @param replies bytes that were produced and not yet sent
  * @param smallReplyBytes the size up to which a plan is finished before any of it is sent
+ * @param inputBufferBytes how much is read from a connection at once. A request with a body keeps a buffer of this size
+ *     until it is answered, however short the body is, and no budget counts it
  */
 public record Admission(
         Lane reads,
@@ -34,6 +36,7 @@ public record Admission(
         BufferBudget bodies,
         BufferBudget replies,
         int smallReplyBytes,
+        int inputBufferBytes,
         int maxConnections) {
 
     private static final Duration SHORT_WAIT = Duration.ofSeconds(10);
@@ -41,6 +44,8 @@ public record Admission(
 
     /** An idle connection takes about a sixth of this. */
     private static final long HEAP_BYTES_PER_CONNECTION = 28 << 10;
+
+    private static final long SMALL_HEAP_BYTES = 256L << 20;
 
     public static Admission forHeap(long heapBytes) {
         int writers = scaled(heapBytes, 5, 16, 256);
@@ -58,6 +63,7 @@ public record Admission(
                 new BufferBudget(Math.max(6 << 20, heapBytes / 16)),
                 new BufferBudget(Math.max(4 << 20, heapBytes / 20)),
                 (int) Math.min(2 << 20, heapBytes / 256),
+                heapBytes < SMALL_HEAP_BYTES ? 4 << 10 : 16 << 10,
                 (int) Math.min(65_536, heapBytes / HEAP_BYTES_PER_CONNECTION));
     }
 

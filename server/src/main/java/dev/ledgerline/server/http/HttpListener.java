@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * anything. Request threads run the steps that hold a place in a lane.
  */
 public final class HttpListener implements AutoCloseable {
-    static final int INPUT_BUFFER_BYTES = 16 << 10;
     static final int MAX_HEADER_BYTES = 32 << 10;
 
     private static final int NETWORK_THREADS = 12;
@@ -120,9 +119,9 @@ public final class HttpListener implements AutoCloseable {
         http.setRequestHeaderSize(MAX_HEADER_BYTES);
         // With its default header cache, an idle connection holds about 100 KiB.
         http.setHeaderCacheSize(0);
-        // Every request that waits with an unread body holds one of these, and direct memory is the scarcer kind.
+        // Every request that waits with a body holds one of these, and direct memory is the scarcer kind.
         http.setUseInputDirectByteBuffers(false);
-        http.setInputBufferSize(INPUT_BUFFER_BYTES);
+        http.setInputBufferSize(traffic.admission().inputBufferBytes());
         SslContextFactory.Server encryption = null;
         if (tls != null) {
             encryption = new SslContextFactory.Server();

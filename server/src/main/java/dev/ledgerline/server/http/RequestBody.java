@@ -100,7 +100,8 @@ public final class RequestBody {
 
     /** Makes room for {@code fill(wantedBytes)} without a charge: the caller holds a place, and those are few. */
     public void widen(int wantedBytes) {
-        bytes = Arrays.copyOf(bytes, Math.max(length, wantedBytes + HttpListener.INPUT_BUFFER_BYTES));
+        bytes = Arrays.copyOf(
+                bytes, Math.max(length, wantedBytes + exchange.admission().inputBufferBytes()));
         if (account != null) {
             account.close();
         }
