@@ -168,3 +168,84 @@ The longest waits follow, in seconds. Each fault came five or six times in each 
 - **`SlowClientsTest` (c71cdf6) had become weaker.** Its flood moved from `/commits` to `/files` with the same assertions,
   but then nothing bounded the buffers of stalled mid-sized commits, or showed small work going on beside them.
   `aFloodOfStalledCommitsNeverPassesTheBudget` asserts both again, and passes.
+
+## Real rows, large tables and partitions in one command
+
+Held against the brief and the manual, the check had these gaps.
+
+| Gap | Closed by |
+| --- | --- |
+| Optimize was imitated, and data files were empty | a second table, worked through `append`, `merge`, `delete`, `optimize`, `vacuum` and `query` |
+| One whole-number column, JSON only | five column types, `IN`, `AND` and `OR`; Arrow, splits and `explain` |
+| No sign that indexes, spills or large compactions were in play | counts in the report; tables of two million files; workers |
+| S3 and partitions needed other machines | `--minio` and `--partitions` |
+| Coordinators came back with their own disk or none; workers and commands were never harmed | old copies of the disk; kills and pauses of both |
+
+The additions were written from the manual. The product's source was read afterwards, to plant faults, to explain findings
+and to review the removal of orphans. The backdating of writers' notes came after that review.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What a killed row command did | give each writer its own keys and allow either outcome; name every attempt with `--author` and read the log | The author. Every query then has one right answer, and editors can share keys |
+| How to see an early deletion | query old versions; look for each committed file ten times a second | Both. A query takes a second and meets the last moments of a version only by luck |
+| How to cut one process off on loopback | a TCP relay; a namespace for each; one namespace, with connections marked by group id | The last. A relay cannot tell which peer is calling |
+
+### Planted faults
+
+Each was put into a private copy of 1452939, and run for 45 s. One fault of the first five was paired with one of the rest,
+where they break different promises.
+
+| Fault | Caught as |
+| --- | --- |
+| an index drops a row from one leaf in 1,000 | 46 wrong plans of 3,519 |
+| a sort forgets its last spill | a version that is not whole |
+| Arrow replies keep the first partition value | 383 malformed replies |
+| each split starts one path late | 9 wrong plans, and 394 merges whose tasks do not add up |
+| a worker's compaction drops the wrong rows | **missed at first**; see below |
+| optimize loses one row | 10 wrong queries of 16 |
+| optimize leaves one input live | 9 wrong queries of 13 |
+| append ignores its epoch | a batch in two versions |
+| the sweep after a merge deletes committed files | 8 live files gone |
+| removals expire a tenth early | 75 Parquet files and 5,861 entries deleted early |
+
+The compaction's fault went unseen on a million files, although workers did ten compactions. A second run with tracing
+showed why: the sequencer was usually replaced before it could adopt a result, and the fault was caught only in the final
+read. So large tables now get a rest every third round, and the run ends with a full checkpoint. With that, on two million
+files, 1,321 of 2,486 reads were wrong.
+
+A second wrong guess was that the check's own heap needed no bound. On two million files it reached 13 GB and the kernel
+ended it. A third was that no coordinator would die unasked: one did, and the run went unjudged. That is now a broken promise.
+
+### Findings
+
+No run lost, doubled or misread a commit, a row or a file.
+
+1. **Opening a merge ignored its key.** Two requests with one key gave two merges. In one run workers kept leasing a merge
+   that no command drove, probably such a twin, and an open merge holds back vacuum and optimize. Fixed in 0479f64, and now checked.
+2. **`--workers-only` waited for ever** on a task that could not succeed. Seen under a planted fault. Fixed in f094edc.
+3. **A paused command on S3 died as "a defect"**: the SDK reports a timeout in its connection pool as a cancellation. Fixed in 86ee99b.
+4. **Faster JVM flags broke the 256 MiB.** With the optimizing compiler, a coordinator reached 258 MiB, and on two million
+   files one ran out of heap. With that undone and the parallel collector kept, S3 still reached 260 MiB.
+5. **Needless takeovers became rare.** A follower that had been cut off deposed the healthy sequencer 2 times in 4 before
+   f967f61. After it, 0 in 16, and 2 in 49 on starved cores.
+6. **On two million files, plans can wait over 3 s**, while indexes are built after a wipe or a full checkpoint.
+
+### Runs
+
+Each run was made once, on one shared machine with no added delay. "Own cores" means eight for the cluster, the store and
+the clients together. On shared cores, waits say little. Runs with planted faults are left out.
+
+| Build | Store, files, MiB | Cores | Faults | Requests | Longest wait, s | Peak MiB | Broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before 737ae5c | directory, 100,000, 256 | shared | 15 | 22,513 | 2.0 | 239 | none |
+| before 737ae5c | MinIO, 100,000, 256 | shared | 15 | 24,708 | 2.1 | 242 | none |
+| before 737ae5c | directory, 2M, 256 | shared | 18 | 26,359 | **10.6** | 240 | outage |
+| before 737ae5c | MinIO, 100,000, 256 | own | 33 | 46,664 | 2.4 | 246 | none |
+| before 737ae5c | directory, 2M, 1,024 | own | | | | | not judged: the check ran out of memory |
+| bdab9bf | directory, 2M, 1,024 | own | 14 | 34,595 | **3.8** | 914 | outage: one plan, after all three were wiped |
+| bdab9bf | MinIO, 100,000, 256; partitions only | own | 26 | 39,311 | 1.8 | 249 | none |
+| 27d7303 | the same, for 480 s | shared | 69 | 97,175 | **14.9** | 251 | finding 3; outage, while the machine ran out of memory |
+| 4bd1744 | directory, 2M, 256 | shared | | | | | not judged: a coordinator ran out of heap |
+| just before 7d91a6b | directory, 100,000, 256 | shared | 13 | 22,550 | **3.6** | **258** | memory, outage |
+| a287327 | MinIO, 100,000, 256 | own | 29 | 44,379 | 2.8 | **260** | memory |
+| a287327 | directory, 2M, 256 | own | 15 | 34,595 | **8.2** | 247 | outage: 13 of 2,224 waits |
