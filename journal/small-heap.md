@@ -1,6 +1,6 @@
 # The main job in 256 MiB
 
-All runs are `bench job --coordinator-memory 256MiB` on 60M files, once each, on a busy machine.
+Unless a section says otherwise, runs are `bench job --coordinator-memory 256MiB` on 60M files, once each, on a busy machine.
 
 ## Fitting at all
 
@@ -17,7 +17,8 @@ evicted. They need about 26 MiB.
 
 **The limits added up to the whole heap.** Budget, cache, HTTP buffers, the log's tail and the libraries' own objects came
 to about 107 of 110 MiB if all were full at once, by arithmetic. That is the likely cause of the crash, but it was not
-reproduced, so it is not proven. No later run crashed.
+reproduced, so it is not proven. The input buffers [found later](#what-no-budget-counted) fit it too, since commits had
+backed up.
 
 **Plans starved the index that they waited for.** They held the plans' share while they waited, and builds drew on the same
 share.
@@ -48,9 +49,53 @@ to under 4 core-seconds in ten seconds. It also lets a builder work in 2.5 MiB, 
 **The serial collector stopped the world for a third of the time:** 302 full collections and 1,172 young ones took 28 of
 80 s. With the parallel one, a full collection takes 27 to 39 ms instead of 70 to 85. On an idle coordinator it costs 1 MiB.
 
-**The optimising compiler need not take 65 MiB.** That was the reason for turning it off. It fits once it inlines less,
-gives up on methods of more than 20,000 nodes, and gets only very hot ones. On S3 the client leaves no room for it below
-284 MiB, so the old flags stay there, and the main job was not run that way.
+**The optimising compiler need not take 65 MiB.** That was the reason for turning it off. It takes far less once it
+inlines less, gives up on methods of more than 20,000 nodes, and gets only very hot ones.
+
+## What was taken back
+
+**The optimising compiler and the 104 MiB heap were taken back** (`a388134`). They fitted the main job, but not the
+[fault check](../docs/checking.md). Under it, peak RSS reached 258 MiB, and on two million files a coordinator died of
+`OutOfMemoryError` just after it took over. The heap is 117 MiB again, with the first compiler only.
+
+The parallel collector stays, except on S3 (`fcec389`). There it took peak RSS to 260 MiB, where the serial one had given
+242 to 251.
+
+## What no budget counted
+
+A larger heap only hid the cause. To find it, the coordinators of
+`check/run local --seconds 150 --files 2000000 --spill-cap-mib 512` got a heap of 92 MiB, which was dumped whenever a full
+collection left much of it. None died, so the crash itself was not reproduced. One came within 6 MiB of it.
+
+| held by | in a dump | now |
+| --- | --- | --- |
+| `verify`, which read a batch of rows on every core | 22 of 82 MiB, in 13 threads | reserves 2.5 MiB a reader, within half of the maintenance share (`81a3236`) |
+| Jetty's input buffers. A request with a body keeps its 16 KiB until it is answered, however short the body | 8.4 of 61 MiB, for 537 requests. The limit on connections allowed 66 MiB | 4 KiB in a heap under 256 MiB, so at most 17 of 117 MiB (`d33abb6`) |
+| idle pruning tools, two for each core | 2.3 MiB on twelve cores | the pool has at most one thread for each 12 MiB: eight in this heap (`81a3236`) |
+| the SQL parser's tables, the jars' directories and the trusted certificates | 4.9, 2.7 and 0.8 MiB | unchanged, since they are fixed |
+
+The price is that `verify` has two readers in this heap, and is slower. Charging input buffers to the budget for bodies
+was considered and not built: plans are sent by POST, so those that wait for an index would crowd out commits.
+
+Each row below is one run on twelve cores that other work shared, at a load average of up to 88.
+
+| code | heap, MiB | most left by a full collection, MiB | peak RSS, MiB | promises |
+| --- | --- | --- | --- | --- |
+| before | 92 | 84 | 223 | all but the 3 s outage |
+| `81a3236` | 92 | 69 | 220 | the followers fell behind the retention, so most were not judged; outage broken |
+| `d33abb6` | 117 | 66 | 244 | the same |
+| `d33abb6` again | 117 | 65 | 250 | all but the outage (longest wait 22 s) |
+| `fcec389`, MinIO, 100,000 files, 170 s | 91 | 62 | 242 | all but the outage (23 s) |
+
+These runs say nothing of outages, but that promise is missed on eight free cores too, by 5 s, at two million files.
+The main job at `d33abb6`, dated layout, 60 s after a warm-up of 60 s, had all 12,578 answers right and no refusal:
+p99 166 ms, commits 66 ms, merge 15.0 s, peak RSS 234 MiB.
+
+Still uncounted, from reading the code and not from a dump:
+
+- The log's tail in a leg of `verify` (4 MiB), and in a replay that goes around damage (16 MiB).
+- Input buffers in a larger heap. At 1 GiB, the 25,000 connections that are allowed could hold 400 MiB, if every one of
+  them had a request with a body waiting.
 
 ## Wrong guesses
 
@@ -58,3 +103,5 @@ gives up on methods of more than 20,000 nodes, and gets only very hot ones. On S
   live objects of 1,500 waiting plans and their connections had filled the old generation.
 - That the class archive's 28 MiB were resident because it is relocated. `ArchiveRelocationMode=0` changed nothing, and
   doing without the archive cost 5 MiB more.
+- That the second crash had to do with taking over, or with index builders or parked plans' own objects. None of them
+  stood out in a dump.
