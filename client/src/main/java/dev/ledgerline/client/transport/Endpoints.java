@@ -3,11 +3,13 @@ package dev.ledgerline.client.transport;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Spreads requests over the coordinators that are in good standing. Thread-safe. */
 final class Endpoints {
     private final List<Endpoint> all;
+    private final AtomicBoolean used = new AtomicBoolean();
 
     Endpoints(TransportSettings settings) {
         all = settings.coordinators().stream()
@@ -17,6 +19,15 @@ final class Endpoints {
 
     List<Endpoint> all() {
         return all;
+    }
+
+    void noteUse() {
+        used.set(true);
+    }
+
+    /** Whether a caller has made an attempt since this last returned true. */
+    boolean takeUse() {
+        return used.getAndSet(false);
     }
 
     /** Prefers a coordinator that is not down, then one not in {@code tried}, then one that is not slow. */

@@ -3,6 +3,7 @@ package dev.ledgerline.client.transport;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,11 +23,14 @@ import java.util.concurrent.TimeUnit;
  *       aborted and so retried elsewhere.
  *   <li>A small request that is still unanswered after a second is hedged.
  *   <li>An avoided coordinator is trusted again once it answers a real read promptly, so no caller is the test.
+ *       There is at most one such read for each attempt of a caller's: thousands of mostly idle clients would otherwise
+ *       keep a cluster overloaded with their tests alone.
  * </ul>
  */
 final class Watchdog implements AutoCloseable {
     private static final long TICK_MILLIS = 50;
     private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long LONGEST_QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long HEDGE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PROBE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -45,10 +49,12 @@ final class Watchdog implements AutoCloseable {
     private final ScheduledFuture<?> ticks;
     private volatile String fitnessPath = "/health";
 
+    /** Only the ticker uses it. */
+    private int lastTested;
+
     Watchdog(Endpoints endpoints) {
         this.endpoints = endpoints;
-        ticks = ticker.scheduleWithFixedDelay(
-                () -> endpoints.all().forEach(this::look), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        ticks = ticker.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private static Thread daemon(Runnable job) {
@@ -60,6 +66,20 @@ final class Watchdog implements AutoCloseable {
     /** Names a cheap read that needs the store, which a coordinator can be cut off from while it is healthy. */
     void testFitnessWith(String path) {
         fitnessPath = path;
+    }
+
+    private void tick() {
+        List<Endpoint> all = endpoints.all();
+        all.forEach(this::look);
+        for (int step = 1; step <= all.size(); step++) {
+            int next = (lastTested + step) % all.size();
+            Endpoint endpoint = all.get(next);
+            if (endpoint.deservesAnotherChance() && !probes.containsKey(endpoint) && endpoints.takeUse()) {
+                lastTested = next;
+                probe(endpoint, Request.read("GET", fitnessPath));
+                return;
+            }
+        }
     }
 
     private void look(Endpoint endpoint) {
@@ -76,11 +96,14 @@ final class Watchdog implements AutoCloseable {
         Attempt probe = probes.get(endpoint);
         if (probe != null) {
             expire(probe, now);
-        } else if (longestWait > QUIET_NANOS && now - endpoint.lastHeardNanos() > QUIET_NANOS) {
+        } else if (longestWait > QUIET_NANOS && now - endpoint.lastHeardNanos() > quietAfter(longestWait)) {
             probe(endpoint, HEALTH);
-        } else if (endpoint.deservesAnotherChance()) {
-            probe(endpoint, Request.read("GET", fitnessPath));
         }
+    }
+
+    /** A coordinator that is alive but has kept a request for seconds is overloaded, and is asked less often. */
+    private static long quietAfter(long longestWait) {
+        return Math.max(QUIET_NANOS, Math.min(longestWait / 4, LONGEST_QUIET_NANOS));
     }
 
     private void assist(Attempt attempt, Race race, long now) {
