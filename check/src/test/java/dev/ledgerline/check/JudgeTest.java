@@ -109,6 +109,17 @@ class JudgeTest {
     }
 
     @Test
+    void onlyARepeatMayOpenAMergeAtAnOlderVersion() {
+        commit(1, adding(FIRST));
+        call(Question.about(Kind.OPEN_MERGE, "repeated", Question.NONE), 0, "no_answer", Question.NONE);
+        commit(2, adding(file(2)));
+        call(Question.about(Kind.OPEN_MERGE, "repeated", Question.NONE), 201, "ok", 1);
+        assertThat(broken()).isEmpty();
+        call(Question.about(Kind.OPEN_MERGE, "new", Question.NONE), 201, "ok", 1);
+        assertThat(broken()).containsExactly(Promise.NEVER_BACKWARDS);
+    }
+
+    @Test
     void limitsAreHeldToTheByte() {
         commit(1, adding(FIRST));
         events.add(new Usage("a", Resource.MEMORY, 101, 100));

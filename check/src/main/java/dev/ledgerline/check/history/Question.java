@@ -3,7 +3,7 @@ package dev.ledgerline.check.history;
 /**
  * What a request asked for.
  *
- * @param subject the id of the proposal that it sends, or of the merge that it is about
+ * @param subject the id of the proposal that it sends, or of the merge that it is about; the key, if it opens one
  * @param version the version that it names, or {@link #NONE}
  */
 public record Question(Kind kind, String subject, int task, long version, Condition condition) {

@@ -7,6 +7,7 @@ import dev.ledgerline.check.history.Event.Call;
 import dev.ledgerline.check.history.Question;
 import dev.ledgerline.check.history.Question.Kind;
 import java.util.List;
+import java.util.Map;
 
 /** The promises about what reads give, and how new it is. */
 record ReadRules(Case run) {
@@ -15,7 +16,14 @@ record ReadRules(Case run) {
     private static final int LATEST_EXPIRY_IN_RETENTIONS = 2;
 
     void check() {
-        run.history().all(Call.class).forEach(this::checkFreshness);
+        Map<String, List<Call>> openings = run.history().callsBySubject(Kind.OPEN_MERGE);
+        for (Call call : run.history().all(Call.class)) {
+            // A repeated opening answers with the merge that the first attempt planned.
+            List<Call> attempts = call.question().kind() == Kind.OPEN_MERGE
+                    ? openings.getOrDefault(call.question().subject(), List.of())
+                    : List.of();
+            checkFreshness(call, attempts.stream().mapToLong(Call::start).reduce(call.start(), Math::min));
+        }
         run.history()
                 .calls(Kind.PLAN, Kind.READ_SPLIT, Kind.EXPLAIN, Kind.CHANGES, Kind.PAST_CHANGES, Kind.DESCRIBE)
                 .forEach(this::checkRetention);
@@ -25,8 +33,8 @@ record ReadRules(Case run) {
                 .forEach(plan -> checkContents(plan.question(), plan.answer(), plan));
     }
 
-    private void checkFreshness(Call call) {
-        long known = run.knowledge().before(call.start());
+    private void checkFreshness(Call call, long firstAsked) {
+        long known = run.knowledge().before(firstAsked);
         Answer answer = call.answer();
         boolean atNewest =
                 switch (call.question().kind()) {

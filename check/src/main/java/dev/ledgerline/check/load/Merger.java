@@ -28,12 +28,13 @@ record Merger(Table table, Random random, int tasks) {
         if (serializable) {
             body.put("isolation", "serializable");
         }
+        String key = UUID.randomUUID().toString();
         Request open = new Request(
-                Question.of(Kind.OPEN_MERGE),
+                Question.about(Kind.OPEN_MERGE, key, Question.NONE),
                 "POST",
                 "/merges",
                 table.tokens().write(),
-                UUID.randomUUID().toString(),
+                key,
                 body.toString());
         Reply opened = send(open);
         if (opened.answer().succeeded()) {
