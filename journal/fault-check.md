@@ -249,3 +249,16 @@ the clients together. On shared cores, waits say little. Runs with planted fault
 | just before 7d91a6b | directory, 100,000, 256 | shared | 13 | 22,550 | **3.6** | **258** | memory, outage |
 | a287327 | MinIO, 100,000, 256 | own | 29 | 44,379 | 2.8 | **260** | memory |
 | a287327 | directory, 2M, 256 | own | 15 | 34,595 | **8.2** | 247 | outage: 13 of 2,224 waits |
+| 476dd16 | MinIO, 100,000, 256 | own | 29 | 43,548 | 2.1 | 248 | none |
+| 476dd16 | directory, 100,000, 256 | own | 23 | 35,399 | 1.7 | 244 | "never backwards", twice; see below |
+| 476dd16 | directory, 2M, 1,024 | own | 12 | 32,806 | **6.5** | 908 | outage: 4 plans of 3,338 waits, all in the last 15 s, around the wipe of all three |
+| 476dd16, a client change and the rule below | directory, 100,000, 256 | own | 23 | 38,628 | 1.6 | 245 | none |
+
+From a287327 on, the stores were on tmpfs. On 476dd16 S3 has the serial collector again, which ends finding 4.
+Seeds 1 to 10,000 of the simulation pass on 2188e23 and on 476dd16. Two million files at 256 MiB were not run again.
+
+**One rule was wrong, and was replaced.** Two openings of merges answered with versions about 300 behind, just after a
+takeover. The rule dated from before openings had keys: a repeat now answers with the merge that its first attempt
+planned. That run's history had been deleted, so the cause of those two is inferred. The same seed was run again with keys
+in the record. It gave one such reply, a repeat 4.0 s after a first attempt that named the same version. An opening is
+now held against what was known before its first attempt, and a test shows that a stale first attempt is still caught.
