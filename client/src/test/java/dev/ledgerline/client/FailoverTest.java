@@ -65,6 +65,23 @@ class FailoverTest extends Fakes {
     }
 
     @Test
+    void anIdleClientDoesNotKeepTestingACoordinatorThatItAvoids() throws Exception {
+        FakeCoordinator overloaded = coordinator(request -> never());
+        TableClient table = table(overloaded, answering(version(1)));
+        while (overloaded.received.isEmpty()) {
+            table.commit(ONE_FILE);
+        }
+
+        // Long enough for three tests, if each failed one led to another.
+        Thread.sleep(7000);
+
+        assertThat(overloaded.received)
+                .filteredOn(request ->
+                        !request.method().equals("POST") && !request.target().equals("/health"))
+                .hasSize(1);
+    }
+
+    @Test
     void longWorkAtALiveCoordinatorIsNeitherAbandonedNorRepeated() throws IOException {
         Script slow = request -> {
             Thread.sleep(3000);
