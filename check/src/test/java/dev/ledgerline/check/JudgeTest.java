@@ -120,6 +120,15 @@ class JudgeTest {
     }
 
     @Test
+    void openingsWithoutAKeyAreNoRepeatsOfEachOther() {
+        commit(1, adding(FIRST));
+        call(Question.of(Kind.OPEN_MERGE), 0, "no_answer", Question.NONE);
+        commit(2, adding(file(2)));
+        call(Question.of(Kind.OPEN_MERGE), 201, "ok", 1);
+        assertThat(broken()).containsExactly(Promise.NEVER_BACKWARDS);
+    }
+
+    @Test
     void limitsAreHeldToTheByte() {
         commit(1, adding(FIRST));
         events.add(new Usage("a", Resource.MEMORY, 101, 100));

@@ -19,9 +19,11 @@ record ReadRules(Case run) {
         Map<String, List<Call>> openings = run.history().callsBySubject(Kind.OPEN_MERGE);
         for (Call call : run.history().all(Call.class)) {
             // A repeated opening answers with the merge that the first attempt planned.
-            List<Call> attempts = call.question().kind() == Kind.OPEN_MERGE
-                    ? openings.getOrDefault(call.question().subject(), List.of())
-                    : List.of();
+            String key = call.question().subject();
+            boolean mayRepeat = call.question().kind() == Kind.OPEN_MERGE
+                    && !key.isEmpty()
+                    && call.answer().succeeded();
+            List<Call> attempts = mayRepeat ? openings.getOrDefault(key, List.of()) : List.of();
             checkFreshness(call, attempts.stream().mapToLong(Call::start).reduce(call.start(), Math::min));
         }
         run.history()
