@@ -110,7 +110,7 @@ The guess was that the sequencer or the checks of results held them up. It was m
 | dated, on disk, `bench job --duration 36s`, load average 80 | **115**, **153** | **127**, **2,224** |
 
 In the run with 2,224 ms the machine was short of memory, and read up to 2.5 GB/s from its disk. One more such run, during
-which the kernel killed another process for memory, had 6.8 s and 17.6 s. A quiet run on disk is still wanted.
+which the kernel killed another process for memory, had 6.8 s and 17.6 s. Three later runs on a quiet machine [met both targets](../docs/performance.md#against-the-first-version).
 
 ## Compaction at full rate
 
