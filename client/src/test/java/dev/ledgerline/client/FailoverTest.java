@@ -35,6 +35,35 @@ class FailoverTest extends Fakes {
     }
 
     @Test
+    void aQuietWriterLeavesAFrozenCoordinatorBetweenTwoCommits() throws Exception {
+        FakeCoordinator[] both = {answering(version(0)), answering(version(1))};
+        TableClient table = table(both);
+        int home = (int) table.commit(ONE_FILE);
+
+        both[home].frozen = true;
+        both[1 - home].pinged.await();
+
+        assertThat(table.commit(ONE_FILE)).isEqualTo(1 - home);
+        assertThat(both[home].received)
+                .filteredOn(request -> request.method().equals("POST"))
+                .hasSize(1);
+    }
+
+    @Test
+    void aCoordinatorThatSaysItIsBusySequencingIsLeftAlone() throws IOException {
+        FakeCoordinator sequencer =
+                answering(version(1).replaceFirst("\r\n", "\r\nLedgerline-Sequencing: 500/500\r\n"));
+        TableClient table = table(sequencer, answering(version(1)), answering(version(1)));
+        while (sequencer.received.isEmpty()) {
+            table.commit(ONE_FILE);
+        }
+
+        IntStream.range(0, 50).forEach(i -> table.commit(ONE_FILE));
+
+        assertThat(sequencer.received).hasSize(1);
+    }
+
+    @Test
     void evenLongWorkLeavesAFrozenCoordinator() throws IOException {
         FakeCoordinator frozen = answering(version(0));
         frozen.frozen = true;

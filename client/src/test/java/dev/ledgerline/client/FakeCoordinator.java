@@ -37,6 +37,7 @@ final class FakeCoordinator implements AutoCloseable {
     final List<Received> received = new CopyOnWriteArrayList<>();
 
     final CountDownLatch brokenUploads = new CountDownLatch(1);
+    final CountDownLatch pinged = new CountDownLatch(1);
     volatile boolean frozen;
     volatile String refusalBeforeBody;
 
@@ -121,6 +122,7 @@ final class FakeCoordinator implements AutoCloseable {
                     line.substring(colon + 1).strip());
         }
         if (start.get(1).equals("/health")) {
+            pinged.countDown();
             return frozen ? never() : ok("{}");
         }
         if (refusalBeforeBody != null) {

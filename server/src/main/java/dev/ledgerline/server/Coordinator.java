@@ -11,6 +11,7 @@ import dev.ledgerline.server.http.HttpListener;
 import dev.ledgerline.server.http.Route;
 import dev.ledgerline.server.http.Site;
 import dev.ledgerline.server.iceberg.IcebergCatalog;
+import dev.ledgerline.server.monitor.CommitRates;
 import dev.ledgerline.server.monitor.Monitor;
 import dev.ledgerline.server.monitor.Pages;
 import dev.ledgerline.server.monitor.RequestMetrics;
@@ -86,13 +87,15 @@ public final class Coordinator implements AutoCloseable {
                         Pages.routes())
                 .flatMap(List::stream)
                 .toList();
-        listener.serve(new Site(routes, guard::check, IcebergCatalog::errorFormat));
+        CommitRates rates = new CommitRates();
+        listener.serve(new Site(routes, guard::check, IcebergCatalog::errorFormat, rates::sequencing));
         maintenance = own(Maintenance.start(ledger));
 
         Ticker ticker = own(new Ticker());
         ticker.every(Duration.ofMillis(250), listener::enforceDeadlines);
         ticker.every(Duration.ofMillis(50), watch::poll);
         ticker.every(Monitor.SAMPLE_PERIOD, monitor::sample);
+        ticker.every(Duration.ofSeconds(1), () -> rates.sample(ledger.status()));
         if (tokens != null) {
             ticker.every(Duration.ofSeconds(1), tokens::reload);
         }

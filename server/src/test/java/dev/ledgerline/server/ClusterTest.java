@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,25 @@ class ClusterTest {
             second.send("POST " + atFirst + "/commits?version=1", adds(0, 1)).problem(409, "conflict");
         } finally {
             writers.shutdown();
+        }
+    }
+
+    @Test
+    void onlyTheSequencerOfATableThatGrowsSaysThatItIsSequencing() {
+        try (Served sequencer = new Served(folder);
+                Served follower = new Served(folder)) {
+            String table = sequencer.create("t");
+            assertThat(sequencer.get("/health").headers()).doesNotContainKey("ledgerline-sequencing");
+            AtomicInteger file = new AtomicInteger();
+
+            Served.await("it says so", () -> {
+                follower.commit(table, adds(file.get(), file.incrementAndGet()));
+                return sequencer.get("/health").headers().containsKey("ledgerline-sequencing");
+            });
+
+            assertThat(sequencer.get(table).headers().get("ledgerline-sequencing"))
+                    .matches("([0-9]+)/\\1");
+            assertThat(follower.get(table).headers()).doesNotContainKey("ledgerline-sequencing");
         }
     }
 

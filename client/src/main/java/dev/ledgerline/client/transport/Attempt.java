@@ -1,10 +1,10 @@
 package dev.ledgerline.client.transport;
 
+import dev.ledgerline.api.Sequencing;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hc.core5.http.ClassicHttpRequest;
-import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +36,9 @@ final class Attempt {
             if (!reused) {
                 endpoint.connect(connection);
             }
-            ClassicHttpResponse head = connection.exchange(message());
-            endpoint.heard();
-            return new Response(this, head);
+            Response reply = new Response(this, connection.exchange(message()));
+            endpoint.heard(Sequencing.parse(reply.header(Sequencing.HEADER)));
+            return reply;
         } catch (IOException e) {
             String reason = abortReason;
             finish(false);

@@ -43,8 +43,7 @@ final class Call<T> {
             if (Thread.currentThread().isInterrupted() || transport.isClosed()) {
                 throw giveUp(transport.isClosed() ? "The client is closed." : "The caller was interrupted.");
             }
-            endpoints.noteUse();
-            Race race = new Race(endpoints.choose(tried), request);
+            Race race = new Race(endpoints.next(tried), request);
             try {
                 return read(race, race.run());
             } catch (Refusal refusal) {

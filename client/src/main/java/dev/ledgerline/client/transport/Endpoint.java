@@ -1,5 +1,6 @@
 package dev.ledgerline.client.transport;
 
+import dev.ledgerline.api.Sequencing;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -7,6 +8,7 @@ import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.LongSupplier;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 
@@ -14,18 +16,27 @@ import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
  * One coordinator as this client knows it: its idle connections, its requests in flight and its standing. Thread-safe.
  */
 final class Endpoint {
+    /** How long what a coordinator said of its load is believed, and how long it counts as in use. */
+    private static final long LATELY_NANOS = Duration.ofSeconds(10).toNanos();
+
     private final URI address;
+    private final LongSupplier clock;
     private final TransportSettings settings;
     private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
     private final Set<Attempt> inFlight = ConcurrentHashMap.newKeySet();
-    private volatile long lastHeardNanos = System.nanoTime();
+    private volatile long lastHeardNanos;
+    private volatile long lastUsedNanos;
+    private volatile Sequencing sequencing = Sequencing.NONE;
     private volatile long avoidedUntilNanos;
     private volatile Standing standing = Standing.TRUSTED;
     private volatile boolean closed;
 
-    Endpoint(URI address, TransportSettings settings) {
+    Endpoint(URI address, TransportSettings settings, LongSupplier clock) {
         this.address = address;
         this.settings = settings;
+        this.clock = clock;
+        lastHeardNanos = clock.getAsLong();
+        lastUsedNanos = lastHeardNanos - LATELY_NANOS;
     }
 
     String url() {
@@ -84,8 +95,25 @@ final class Endpoint {
         return inFlight;
     }
 
-    void heard() {
-        lastHeardNanos = System.nanoTime();
+    boolean hasCallers() {
+        return inFlight.stream().anyMatch(attempt -> attempt.race() != null);
+    }
+
+    void noteUse() {
+        lastUsedNanos = clock.getAsLong();
+    }
+
+    boolean wasUsedLately() {
+        return clock.getAsLong() - lastUsedNanos < LATELY_NANOS;
+    }
+
+    void heard(Sequencing load) {
+        sequencing = load;
+        lastHeardNanos = clock.getAsLong();
+    }
+
+    Sequencing sequencing() {
+        return clock.getAsLong() - lastHeardNanos < LATELY_NANOS ? sequencing : Sequencing.NONE;
     }
 
     long lastHeardNanos() {
@@ -94,7 +122,7 @@ final class Endpoint {
 
     /** Sends requests elsewhere until a probe, made no sooner than {@code atLeast} from now, is answered promptly. */
     synchronized void avoid(Standing verdict, Duration atLeast) {
-        avoidedUntilNanos = System.nanoTime() + atLeast.toNanos();
+        avoidedUntilNanos = clock.getAsLong() + atLeast.toNanos();
         standing = verdict == Standing.DOWN || standing == Standing.TRUSTED ? verdict : standing;
     }
 
@@ -103,7 +131,7 @@ final class Endpoint {
     }
 
     boolean deservesAnotherChance() {
-        return standing != Standing.TRUSTED && System.nanoTime() - avoidedUntilNanos >= 0;
+        return standing != Standing.TRUSTED && clock.getAsLong() - avoidedUntilNanos >= 0;
     }
 
     /** Records what a probe found. */

@@ -1,55 +1,108 @@
 package dev.ledgerline.client.transport;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads requests over the coordinators that are in good standing. Thread-safe. */
+/**
+ * Chooses among the coordinators. A client that asks little keeps to one, its home, and so needs one connection, which
+ * stays warm. Homes are drawn at random, so a crowd of such clients spreads evenly. What a client asks beyond that goes
+ * to all that are in good standing. Thread-safe.
+ */
 final class Endpoints {
-    private final List<Endpoint> all;
-    private final AtomicBoolean used = new AtomicBoolean();
+    /** A home gets two requests a second, and ten in a row after a pause. */
+    private static final long HOME_PACE_NANOS = Duration.ofMillis(500).toNanos();
 
-    Endpoints(TransportSettings settings) {
+    private static final long HOME_BURST_NANOS = 10 * HOME_PACE_NANOS;
+
+    /** On average. Homes are drawn again so that a coordinator that was away gets its share back. */
+    private static final long STAY_NANOS = Duration.ofMinutes(2).toNanos();
+
+    private static final long IN_USE_NANOS = Duration.ofMinutes(1).toNanos();
+
+    private final List<Endpoint> all;
+    private final LongSupplier clock;
+
+    // Guarded by this.
+    private Endpoint home;
+    private long movesAtNanos;
+    private long homeBookedUntilNanos;
+    private long inUseUntilNanos;
+    private boolean used;
+
+    Endpoints(TransportSettings settings, LongSupplier clock) {
+        this.clock = clock;
         all = settings.coordinators().stream()
-                .map(address -> new Endpoint(address, settings))
+                .map(address -> new Endpoint(address, settings, clock))
                 .toList();
+        home = all.get(0);
+        long now = clock.getAsLong();
+        movesAtNanos = now;
+        homeBookedUntilNanos = now;
+        inUseUntilNanos = now;
     }
 
     List<Endpoint> all() {
         return all;
     }
 
-    void noteUse() {
-        used.set(true);
+    /** Where a caller's next attempt goes. */
+    synchronized Endpoint next(Set<Endpoint> tried) {
+        long now = clock.getAsLong();
+        used = true;
+        inUseUntilNanos = now + IN_USE_NANOS;
+        long bookedNanos = Math.max(0, homeBookedUntilNanos - now);
+        Endpoint chosen = home(tried);
+        if (bookedNanos < HOME_BURST_NANOS && !chosen.hasCallers()) {
+            homeBookedUntilNanos = now + bookedNanos + HOME_PACE_NANOS;
+        } else {
+            chosen = choose(tried);
+        }
+        chosen.noteUse();
+        return chosen;
     }
 
     /** Whether a caller has made an attempt since this last returned true. */
-    boolean takeUse() {
-        return used.getAndSet(false);
+    synchronized boolean takeUse() {
+        boolean was = used;
+        used = false;
+        return was;
     }
 
-    /** Prefers a coordinator that is not down, then one not in {@code tried}, then one that is not slow. */
-    Endpoint choose(Set<Endpoint> tried) {
-        int start = ThreadLocalRandom.current().nextInt(all.size());
-        Endpoint best = all.get(start);
-        for (int i = 1; i < all.size(); i++) {
-            Endpoint other = all.get((start + i) % all.size());
-            if (burden(other, tried) < burden(best, tried)) {
-                best = other;
-            }
+    /** Those that the next requests are likely to go to. None if there is no choice, or the client has fallen idle. */
+    synchronized List<Endpoint> inUse() {
+        if (all.size() == 1 || clock.getAsLong() - inUseUntilNanos >= 0) {
+            return List.of();
         }
-        return best;
+        Endpoint current = home(Set.of());
+        ToLongFunction<Endpoint> rank = rank(Set.of());
+        return all.stream()
+                .filter(endpoint -> endpoint.standing() != Standing.DOWN)
+                .filter(endpoint ->
+                        endpoint.equals(current) || (endpoint.wasUsedLately() && rank.applyAsLong(endpoint) == 0))
+                .toList();
+    }
+
+    private Endpoint home(Set<Endpoint> tried) {
+        long now = clock.getAsLong();
+        ToLongFunction<Endpoint> rank = rank(tried);
+        Endpoint drawn = least(rank);
+        if (now - movesAtNanos >= 0 || rank.applyAsLong(drawn) < rank.applyAsLong(home)) {
+            home = drawn;
+            movesAtNanos = now + ThreadLocalRandom.current().nextLong(STAY_NANOS / 2, STAY_NANOS * 3 / 2);
+        }
+        return home;
     }
 
     /** A slow coordinator collects requests in flight, so counting them steers new ones away from it. */
-    private static long burden(Endpoint endpoint, Set<Endpoint> tried) {
-        Standing standing = endpoint.standing();
-        int rank = (standing == Standing.DOWN ? 4 : 0)
-                + (tried.contains(endpoint) ? 2 : 0)
-                + (standing == Standing.SLOW ? 1 : 0);
-        return (long) rank << Integer.SIZE | endpoint.inFlight().size();
+    Endpoint choose(Set<Endpoint> tried) {
+        ToLongFunction<Endpoint> rank = rank(tried);
+        return least(endpoint ->
+                rank.applyAsLong(endpoint) << Integer.SIZE | endpoint.inFlight().size());
     }
 
     /** A coordinator that is neither down nor in {@code tried}. */
@@ -57,5 +110,36 @@ final class Endpoints {
     Endpoint alternativeTo(Set<Endpoint> tried) {
         Endpoint best = choose(tried);
         return best.standing() == Standing.DOWN || tried.contains(best) ? null : best;
+    }
+
+    /**
+     * Lower is better. A busy sequencer comes after the slow ones: when it is overloaded they all look slow, and their
+     * clients must not gather at it.
+     */
+    private ToLongFunction<Endpoint> rank(Set<Endpoint> tried) {
+        int alive = (int)
+                all.stream().filter(each -> each.standing() != Standing.DOWN).count();
+        return endpoint -> (endpoint.standing() == Standing.DOWN ? 8 : 0)
+                + (tried.contains(endpoint) ? 4 : 0)
+                + (endpoint.sequencing().deservesSparingAmong(alive) ? 2 : 0)
+                + (endpoint.standing() == Standing.SLOW ? 1 : 0);
+    }
+
+    /** Each of several equals is as likely, so that the neighbour of a bad one does not get a double share. */
+    private Endpoint least(ToLongFunction<Endpoint> burden) {
+        Endpoint best = all.get(0);
+        long least = Long.MAX_VALUE;
+        int equals = 0;
+        for (Endpoint endpoint : all) {
+            long its = burden.applyAsLong(endpoint);
+            if (its < least) {
+                least = its;
+                equals = 0;
+            }
+            if (its == least && ThreadLocalRandom.current().nextInt(++equals) == 0) {
+                best = endpoint;
+            }
+        }
+        return best;
     }
 }

@@ -23,7 +23,7 @@ public final class Transport implements AutoCloseable {
 
     public Transport(TransportSettings settings) {
         this.settings = settings;
-        this.endpoints = new Endpoints(settings);
+        this.endpoints = new Endpoints(settings, System::nanoTime);
         this.watchdog = new Watchdog(endpoints);
     }
 

@@ -21,6 +21,8 @@ import java.util.concurrent.TimeUnit;
  * <ul>
  *   <li>A coordinator that has gone quiet is asked for {@code /health}. If that too goes unanswered, its requests are
  *       aborted and so retried elsewhere.
+ *   <li>So is one that the next request will go to, while none is in flight. A writer that commits every few seconds
+ *       thus leaves a frozen coordinator in between, and has a connection to the next.
  *   <li>A small request that is still unanswered after a second is hedged.
  *   <li>An avoided coordinator is trusted again once it answers a real read promptly, so no caller is the test.
  *       There is at most one such read for each attempt of a caller's: thousands of mostly idle clients would otherwise
@@ -33,6 +35,9 @@ final class Watchdog implements AutoCloseable {
     private static final long LONGEST_QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long HEDGE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PROBE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** With {@link #PROBE_NANOS}, less than the three seconds in which callers are to be served as before. */
+    private static final long PULSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     /** With nowhere else to go, a pause is better waited out. */
     private static final long LAST_RESORT_PROBE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -71,6 +76,11 @@ final class Watchdog implements AutoCloseable {
     private void tick() {
         List<Endpoint> all = endpoints.all();
         all.forEach(this::look);
+        for (Endpoint endpoint : endpoints.inUse()) {
+            if (System.nanoTime() - endpoint.lastHeardNanos() > PULSE_NANOS && !probes.containsKey(endpoint)) {
+                probe(endpoint, HEALTH);
+            }
+        }
         for (int step = 1; step <= all.size(); step++) {
             int next = (lastTested + step) % all.size();
             Endpoint endpoint = all.get(next);

@@ -1,16 +1,112 @@
 package dev.ledgerline.client.transport;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.Sequencing;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EndpointsTest {
-    private final Endpoints endpoints = new Endpoints(new TransportSettings(
-            TransportSettings.parse("a,b,c"), null, () -> null, Duration.ZERO, Duration.ZERO, setback -> {}));
+    private static final String EIGHT = "a,b,c,d,e,f,g,h";
+
+    private final AtomicLong nanos = new AtomicLong();
+    private final Endpoints endpoints = client("a,b,c");
     private final Endpoint frozen = endpoints.all().get(0);
+
+    private Endpoints client(String urls) {
+        return new Endpoints(
+                new TransportSettings(
+                        TransportSettings.parse(urls), null, () -> null, Duration.ZERO, Duration.ZERO, setback -> {}),
+                nanos::get);
+    }
+
+    /** How many of so many requests, a pause apart, each coordinator gets. */
+    private Map<Endpoint, Long> ask(Endpoints client, int requests, Duration pause) {
+        return Stream.generate(() -> {
+                    nanos.addAndGet(pause.toNanos());
+                    return client.next(Set.of());
+                })
+                .limit(requests)
+                .collect(groupingBy(endpoint -> endpoint, counting()));
+    }
+
+    @Test
+    void aQuietClientKeepsToOneCoordinatorButNotForEver() {
+        Endpoints writer = client(EIGHT);
+
+        assertThat(ask(writer, 9, Duration.ofSeconds(6))).hasSize(1);
+        assertThat(ask(writer, 10_000, Duration.ofSeconds(6))).hasSize(8);
+    }
+
+    @Test
+    void aBusyClientSpreadsOverAll() {
+        assertThat(ask(client(EIGHT), 8000, Duration.ofMillis(5)).values())
+                .hasSize(8)
+                .allMatch(count -> count > 800 && count < 1300);
+    }
+
+    @Test
+    void aCrowdSpreadsEvenlyOverThoseThatAreLeft() {
+        Map<String, Long> homes = Stream.generate(() -> client(EIGHT))
+                .limit(7000)
+                .map(writer -> {
+                    writer.next(Set.of());
+                    writer.all().get(0).avoid(Standing.DOWN, Duration.ofMinutes(1));
+                    return writer.next(Set.of());
+                })
+                .collect(groupingBy(Endpoint::url, counting()));
+
+        assertThat(homes).doesNotContainKey("http://a");
+        assertThat(homes.values()).hasSize(7).allMatch(count -> count > 800 && count < 1200);
+    }
+
+    @Test
+    void aBusySequencerIsSparedEvenIfAllOthersAreSlowUntilItsWordIsOld() {
+        Endpoints client = client(EIGHT);
+        Endpoint sequencer = client.next(Set.of());
+        sequencer.heard(new Sequencing(500, 500));
+        client.all().stream()
+                .filter(endpoint -> !endpoint.equals(sequencer))
+                .forEach(endpoint -> endpoint.avoid(Standing.SLOW, Duration.ofMinutes(1)));
+
+        assertThat(ask(client, 1000, Duration.ofMillis(1))).hasSize(7).doesNotContainKey(sequencer);
+        assertThat(ask(client, 1, Duration.ofSeconds(10))).containsKey(sequencer);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "500/500, 8, true",
+        "500/1000, 8, true",
+        "500/500, 3, true",
+        "5000/5000, 2, false",
+        "50/50, 3, false",
+        "2/2, 16, false",
+        "700/4000, 8, false",
+        "much, 8, false"
+    })
+    void onlyAnUnusualLoadAmongEnoughOthersIsSpared(String header, int coordinators, boolean spared) {
+        assertThat(Sequencing.parse(header).deservesSparingAmong(coordinators)).isEqualTo(spared);
+    }
+
+    @Test
+    void onlyAClientInUseWatchesItsHome() {
+        assertThat(endpoints.inUse()).isEmpty();
+
+        Endpoint home = endpoints.next(Set.of());
+        nanos.addAndGet(Duration.ofSeconds(30).toNanos());
+        assertThat(endpoints.inUse()).containsExactly(home);
+
+        nanos.addAndGet(Duration.ofSeconds(30).toNanos());
+        assertThat(endpoints.inUse()).isEmpty();
+    }
 
     @Test
     void whenATakeoverHasMadeAllLookSlowTheFrozenOneIsStillNeverChosen() {

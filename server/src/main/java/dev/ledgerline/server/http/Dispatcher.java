@@ -2,6 +2,7 @@ package dev.ledgerline.server.http;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Sequencing;
 import dev.ledgerline.server.admission.BufferBudget;
 import java.util.List;
 import java.util.Objects;
@@ -80,6 +81,10 @@ final class Dispatcher extends Handler.Abstract {
         }
         exchange.countAs(match.route().name());
         site.guard().accept(exchange, match.route().role());
+        Sequencing sequencing = site.sequencing().get();
+        if (sequencing.here() > 0) {
+            exchange.setHeader(Sequencing.HEADER, sequencing.toHeader());
+        }
         if (draining && !path.startsWith(Site.INTERNAL)) {
             exchange.setHeader("Connection", "close");
             throw LedgerlineException.busy("This coordinator is stopping. Nothing was written. Use another one.");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Sequencing;
 import dev.ledgerline.core.scan.IndexPending;
 import dev.ledgerline.server.Reply;
 import dev.ledgerline.server.Served;
@@ -41,7 +42,7 @@ class HttpListenerTest {
                 Route.of("hang", "GET /hang/{lane}/{table}", Role.ANYONE, this::hang),
                 Route.of("postpone", "GET /postpone", Role.ANYONE, this::postpone),
                 Route.of("list", "GET /list?pieces", Role.ANYONE, this::listThenFail));
-        listener.serve(new Site(routes, (exchange, role) -> {}, path -> Problem.PROBLEM_JSON));
+        listener.serve(new Site(routes, (exchange, role) -> {}, path -> Problem.PROBLEM_JSON, () -> Sequencing.NONE));
     }
 
     @AfterEach

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Sequencing;
 import dev.ledgerline.core.table.PeerUnreachableException;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
@@ -94,7 +95,7 @@ class HttpPeersTest {
         List<Route> routes = List.of(
                 Route.of("ping", "GET " + PeerRoutes.PING, Role.ANYONE, ping),
                 Route.of("call", "POST " + PeerRoutes.TABLES + "{table}", Role.ANYONE, call));
-        peer.serve(new Site(routes, (exchange, role) -> {}, path -> Problem.PROBLEM_JSON));
+        peer.serve(new Site(routes, (exchange, role) -> {}, path -> Problem.PROBLEM_JSON, () -> Sequencing.NONE));
         return "http://127.0.0.1:" + peer.port();
     }
 }
