@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             RowsCommand.class,
             GrowCommand.class,
             FleetCommands.Reset.class,
+            FleetCommands.Rewind.class,
             FleetCommands.Drive.class,
             FleetCommands.Summarize.class
         })

@@ -10,8 +10,11 @@ import dev.ledgerline.bench.load.LoadGenerator;
 import dev.ledgerline.bench.load.Session;
 import dev.ledgerline.bench.load.Shard;
 import dev.ledgerline.bench.rig.Workspace;
+import dev.ledgerline.bench.synth.Inventory;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.CoordinatorOptions;
+import dev.ledgerline.command.StoreOption;
+import dev.ledgerline.core.store.Stores;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,6 +49,24 @@ final class FleetCommands {
                         "Ready at version %d",
                         client.table(table).describe().version());
             }
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "rewind",
+            description = "Delete from the store all that a table gained since synth. Stop every coordinator first.",
+            sortOptions = false)
+    static final class Rewind extends ReportingCommand {
+        @Mixin
+        private StoreOption store = new StoreOption();
+
+        @Option(names = "--table", paramLabel = "NAME", description = "A table from synth (default: ${DEFAULT-VALUE}).")
+        private String table = Workspace.TABLE;
+
+        @Override
+        public Integer call() {
+            Lines.print(out(), "Deleted %,d objects", new Inventory(Stores.open(store.location()), table).rewind());
             return 0;
         }
     }

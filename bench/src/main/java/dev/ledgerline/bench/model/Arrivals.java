@@ -3,6 +3,8 @@ package dev.ledgerline.bench.model;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * When files arrive, and what time their events have. The table's rows arrive evenly over 20 days, and files that
@@ -15,7 +17,6 @@ public final class Arrivals {
     public static final long START_MILLIS = FIRST_DAY * DAY_MILLIS;
 
     private static final long SPAN_MILLIS = DAYS * DAY_MILLIS;
-    private static final long LONGEST_FILE_MILLIS = 60_000;
     // Lateness takes few values, so that the late files of a time range can be listed.
     private static final int LAG_COUNT = 16;
     private static final long LAG_STEP_MILLIS = 22_345_678;
@@ -23,10 +24,12 @@ public final class Arrivals {
     static final long LONGEST_LAG_MILLIS = lag(LAG_COUNT - 1);
 
     private final long rows;
+    private final long fileMillis;
     private final long key;
     private final Sprinkle late;
 
-    Arrivals(long rows, long key) {
+    Arrivals(long rows, long fileMillis, long key) {
+        this.fileMillis = fileMillis;
         this.rows = rows;
         this.key = key;
         this.late = new Sprinkle(50, Hashes.of(key, -1));
@@ -45,9 +48,9 @@ public final class Arrivals {
         return arrivalMillis(position) - (late.marks(position) ? lagOf(position) : 0);
     }
 
-    /** A file covers up to a minute, and ends with its partition's day. */
+    /** A file covers up to {@link TableSpec#fileMillis}, and ends with its partition's day. */
     long lastEventMillis(long position, long firstEventMillis) {
-        long end = firstEventMillis + Hashes.below(Hashes.of(key + 1, position), LONGEST_FILE_MILLIS);
+        long end = firstEventMillis + Hashes.below(Hashes.of(key + 1, position), fileMillis);
         return Math.min(end, (firstEventMillis / DAY_MILLIS + 1) * DAY_MILLIS - 1);
     }
 
@@ -57,7 +60,7 @@ public final class Arrivals {
 
     /** Visits, once each, at least the positions below {@code limit} with events in {@code [fromMillis, toMillis]}. */
     void forEachNear(long fromMillis, long toMillis, long limit, LongConsumer visitor) {
-        long earliest = fromMillis - LONGEST_FILE_MILLIS;
+        long earliest = fromMillis - fileMillis;
         long latest = Math.min(toMillis, arrivalMillis(limit)) + 1;
         long end = Math.min(limit, positionAt(latest));
         for (long position = Math.max(0, positionAt(earliest)); position < end; position++) {
@@ -73,6 +76,12 @@ public final class Arrivals {
                 }
             });
         }
+    }
+
+    /** By how much a file's events can precede its arrival, from the most down to nothing. */
+    static LongStream lags() {
+        return LongStream.concat(
+                IntStream.range(0, LAG_COUNT).mapToLong(step -> lag(LAG_COUNT - 1 - step)), LongStream.of(0));
     }
 
     private long lagOf(long position) {

@@ -1,25 +1,37 @@
 package dev.ledgerline.bench.model;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
  * The analysts' questions. Keys follow a Zipf law: identifiers by a popularity that is unrelated to their value, times
- * and days by how recent they are. Sizes are such that the small plans hold up to 10,000 files in the main job.
+ * and days by how recent they are. Sizes are such that the small plans hold up to 10,000 files in the main job. In
+ * a larger table the ranges are narrower, which keeps them so until the files without statistics alone are too many.
  */
 public final class Queries {
     private static final long MINUTE_MILLIS = 60_000;
     private static final long LAST_DAY = Arrivals.FIRST_DAY + Arrivals.DAYS - 1;
     private static final long POPULAR_KEYS = 10_000_000;
     private static final long WIDEST_RANGE_SLOTS = 8_192;
+    /** Leaves some of the 10,000 to chance. */
+    private static final long SMALL_PLAN_FILES = 9_600;
     /** Late appends never reach this far back, so what a merge plans does not depend on its read version. */
     public static final int SETTLED_DAYS = 14;
 
     private final Shipments table;
     private final long rows;
+    private final long widestRangeSlots;
+    private final long minuteMillis;
 
     public Queries(Shipments table) {
         this.table = table;
-        this.rows = table.spec().rows();
+        TableSpec spec = table.spec();
+        this.rows = spec.rows();
+        long room = Math.max(1_000, SMALL_PLAN_FILES - spec.files() / Shipments.FILES_PER_MISSING);
+        this.widestRangeSlots = Math.min(WIDEST_RANGE_SLOTS, room);
+        long longestMillis = room * Arrivals.DAYS * Arrivals.DAY_MILLIS / rows - spec.fileMillis() / 2;
+        this.minuteMillis = spec.timesTheMainJob() == 1 ? MINUTE_MILLIS : Math.max(1, longestMillis / 3);
     }
 
     /** One {@code shipment_id} in all history. */
@@ -33,27 +45,32 @@ public final class Queries {
         long key = popularKey(random, 2);
         if (key % 2 == 0 && table.has(Columns.TRACKING_NO)) {
             long width = 1L << (4 * (3 + (key >>> 1) % 4));
+            while (width > widestRangeSlots * NarrowValues.SLOT_WIDTH) {
+                width >>= 4;
+            }
             long low = valueOf(key) / width * width;
             return Query.range(Columns.TRACKING_NO, low, low + width - 1);
         }
-        return narrowRange(key, WIDEST_RANGE_SLOTS);
+        return narrowRange(key, widestRangeSlots);
     }
 
-    /** One to three minutes of {@code event_time}, before the file at {@code newestPosition} arrived. */
+    /** One to three minutes of {@code event_time}, or less in a large table, before the file at {@code newestPosition} arrived. */
     public Query minutes(RandomGenerator random, long newestPosition) {
         long now = table.arrivals().arrivalMillis(newestPosition) / MINUTE_MILLIS;
-        long end = now + 1 - zipf(random, Arrivals.DAYS * 24 * 60 - 3);
-        long start = end - 1 - random.nextInt(3);
-        return Query.range(Columns.EVENT_TIME, start * MINUTE_MILLIS, end * MINUTE_MILLIS - 1);
+        long end = (now + 1 - zipf(random, Arrivals.DAYS * 24 * 60 - 3)) * MINUTE_MILLIS;
+        return Query.range(Columns.EVENT_TIME, end - (1 + random.nextInt(3)) * minuteMillis, end - 1);
     }
 
     /** A day, and either its overweight shipments or a range of identifiers. */
     public Query dayAndColumn(RandomGenerator random) {
         long key = popularKey(random, 3);
-        long outlierRange = Shipments.OUTLIER_WEIGHT_LIMIT - Shipments.USUAL_WEIGHT_LIMIT;
+        long heaviest = (long) ((Shipments.OUTLIER_WEIGHT_LIMIT - Shipments.USUAL_WEIGHT_LIMIT)
+                / table.spec().timesTheMainJob());
         Query other = key % 2 == 0 && table.has(Columns.WEIGHT_KG)
                 ? Query.range(
-                        Columns.WEIGHT_KG, Shipments.USUAL_WEIGHT_LIMIT + Hashes.below(key, outlierRange), Query.OPEN)
+                        Columns.WEIGHT_KG,
+                        Shipments.OUTLIER_WEIGHT_LIMIT - heaviest + Hashes.below(key, heaviest),
+                        Query.OPEN)
                 : narrowRange(key, WIDEST_RANGE_SLOTS * Arrivals.DAYS);
         long day = recentDay(random);
         return other.onDays(day, day);
@@ -76,6 +93,19 @@ public final class Queries {
     public Query wholeDay(RandomGenerator random) {
         long day = recentDay(random);
         return Query.ALL.onDays(day, day);
+    }
+
+    /** Ranges of {@code event_time} that between them hold every file at the positions {@code [from, to)}. */
+    public List<Query> holding(long from, long to) {
+        List<Query> ranges = new ArrayList<>();
+        for (long lag : from < to ? Arrivals.lags().toArray() : new long[0]) {
+            long low = table.arrivals().arrivalMillis(from) - lag;
+            if (!ranges.isEmpty() && ranges.get(ranges.size() - 1).high() >= low) {
+                low = ranges.remove(ranges.size() - 1).low();
+            }
+            ranges.add(Query.range(Columns.EVENT_TIME, low, table.arrivals().arrivalMillis(to) - lag));
+        }
+        return ranges;
     }
 
     /** How many merges of this size fit side by side without sharing a file. */

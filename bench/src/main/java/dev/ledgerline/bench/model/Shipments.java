@@ -12,6 +12,8 @@ public final class Shipments {
 
     static final long OUTLIER_WEIGHT_LIMIT = 4_000_000;
 
+    static final int FILES_PER_MISSING = 100_000;
+
     private final TableSpec spec;
     private final List<Column> columns;
     private final List<Column> partitionColumns;
@@ -27,14 +29,14 @@ public final class Shipments {
         this.spec = spec;
         this.columns = spec.allColumns();
         this.partitionColumns = spec.partitionColumns();
-        this.arrivals = new Arrivals(spec.rows(), Hashes.of(spec.seed(), 1));
+        this.arrivals = new Arrivals(spec.rows(), spec.fileMillis(), Hashes.of(spec.seed(), 1));
         this.names = new FileNames(spec.layout(), arrivals, Hashes.of(spec.seed(), 2));
         this.shipmentIds = new NarrowValues(spec.rows(), Hashes.of(spec.seed(), 3));
         this.trackingNumbers = new NarrowValues(spec.rows(), Hashes.of(spec.seed(), 4));
         this.outliers = new Sprinkle(1_000, Hashes.of(spec.seed(), 5));
         this.entryKey = Hashes.of(spec.seed(), 6);
         for (Column column : Columns.QUERIED) {
-            missing.put(column.shape(), new Sprinkle(100_000, Hashes.of(spec.seed(), 100L + column.index())));
+            missing.put(column.shape(), new Sprinkle(FILES_PER_MISSING, Hashes.of(spec.seed(), 100L + column.index())));
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.Objects;
  * @param deadRows how many of the removed files still lie in runs as dead rows; compaction has dropped the others
  * @param runRows the size of the largest runs, or of the commits if the table is {@code grown}
  * @param grown whether a coordinator built it from commits
+ * @param fileMillis the most {@code event_time} that one file covers
  */
 public record TableSpec(
         long files,
@@ -28,25 +29,53 @@ public record TableSpec(
         long seed,
         int runRows,
         Schema schema,
-        boolean grown) {
+        boolean grown,
+        long fileMillis) {
     public static final int MIN_COLUMNS = 3;
     public static final long MAX_FILES = 2_000_000_000L;
 
     /** The main job's table has 35 removal records for every 100 live files, and all are still dead rows. */
     private static final int USUAL_REMOVED_PERCENT = 35;
 
+    private static final long MAIN_JOB_FILES = 60_000_000;
+    private static final long USUAL_FILE_MILLIS = 60_000;
     private static final int MOST_FILES_PER_COMMIT = 50_000;
     private static final String METADATA_KEY = "ledgerline.synth";
 
     public TableSpec {
-        // Tables from before there was a choice name no schema.
+        // Tables from before there was a choice name no schema, and no time that a file covers.
         schema = Objects.requireNonNullElse(schema, Schema.SHIPMENTS);
+        fileMillis = fileMillis == 0 ? USUAL_FILE_MILLIS : fileMillis;
         require(files >= 1 && files <= MAX_FILES, "--files must be from 1 to " + MAX_FILES + ".");
         require(removed >= 0 && removed <= MAX_FILES, "--removed must be from 0 to " + MAX_FILES + ".");
         require(deadRows >= 0 && deadRows <= removed, "--dead-rows must be from 0 to the number of removal records.");
         require(
                 columns >= MIN_COLUMNS && columns <= TableDefinition.MAX_LEAVES,
                 "--columns must be from " + MIN_COLUMNS + " to " + TableDefinition.MAX_LEAVES + ".");
+    }
+
+    /** Where files arrive faster than in the main job, each covers less time, so that as many hold any one moment. */
+    public TableSpec(
+            long files,
+            long removed,
+            long deadRows,
+            Layout layout,
+            int columns,
+            long seed,
+            int runRows,
+            Schema schema,
+            boolean grown) {
+        this(
+                files,
+                removed,
+                deadRows,
+                layout,
+                columns,
+                seed,
+                runRows,
+                schema,
+                grown,
+                USUAL_FILE_MILLIS * MAIN_JOB_FILES / Math.max(files, MAIN_JOB_FILES));
     }
 
     public TableSpec(long files, long removed, long deadRows, Layout layout, int columns, long seed, int runRows) {
@@ -60,6 +89,11 @@ public record TableSpec(
                 "--files-per-commit must be from 1 to " + MOST_FILES_PER_COMMIT + ".");
         require(deadRows == removed, "Commits can remove only files that they added. Set --dead-rows to --removed.");
         return new TableSpec(files, removed, deadRows, layout, columns, seed, filesPerCommit, schema, true);
+    }
+
+    /** How many times the main job's files the table has, or 1 if it has fewer. */
+    double timesTheMainJob() {
+        return Math.max(1, (double) files / MAIN_JOB_FILES);
     }
 
     public static long usualRemoved(long files) {

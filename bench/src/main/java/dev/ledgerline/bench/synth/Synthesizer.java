@@ -12,6 +12,7 @@ import dev.ledgerline.command.Progress;
 import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
@@ -55,14 +56,17 @@ public final class Synthesizer {
 
     public static void write(TableSpec spec, String store, String name, Duration retention, Resources resources) {
         try (Progress progress = Progress.start("Writing " + name, spec.rows() + spec.removed(), "rows")) {
-            new Synthesizer(spec, progress::add).write(Stores.open(store, resources), name, retention, resources);
+            Store root = Stores.open(store, resources);
+            new Synthesizer(spec, progress::add).write(root, name, retention, resources);
+            new Inventory(root, name).take();
         }
     }
 
     private void write(Store root, String name, Duration retention, Resources resources) {
         TableSeeder seeder = TableSeeder.create(
                 root, resources, name, table.spec().definition().withRetention(retention), createdAt);
-        Runs runs = seeder.runs();
+        // A cached copy of every column would fill the local disk, and only the paths are read again.
+        Runs runs = new Runs(Stores.open(root.location()).under(name).under(Storage.FOLDER), resources);
         long bornSlot = seeder.bornSlot();
         try (Threads threads = new Threads("synth", threadCount())) {
             List<Future<WindowRuns>> written = windows.all().stream()

@@ -19,13 +19,17 @@ import dev.ledgerline.bench.model.Schema;
 import dev.ledgerline.bench.model.Shipments;
 import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.model.Windows;
+import dev.ledgerline.bench.synth.Inventory;
 import dev.ledgerline.bench.synth.Synthesizer;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.server.Coordinator;
 import dev.ledgerline.server.CoordinatorConfig;
 import java.nio.charset.StandardCharsets;
@@ -145,6 +149,32 @@ class LoadGeneratorTest {
 
         Baseline.require(client.table(TABLE));
         assertThat(Checker.problems(run(load(Removals.USUAL, 1, false)))).isEmpty();
+    }
+
+    @Test
+    void rewindingLeavesJustWhatSynthWroteAndBringsBackItsRoots() {
+        synthesize(new TableSpec(30_000, 10_000, 10_000, Layout.DATED, 8, 5, 16_000));
+        Store metadata = Stores.open(store()).under(TABLE).under(Storage.FOLDER);
+        List<String> written = metadata.list("", "", Integer.MAX_VALUE);
+        run(load(Removals.USUAL, 1, false));
+        stop();
+        metadata.delete(metadata.list("checkpoints/", "", Integer.MAX_VALUE));
+
+        new Inventory(Stores.open(store()), TABLE).rewind();
+
+        assertThat(metadata.list("", "", Integer.MAX_VALUE)).isEqualTo(written);
+        start();
+        Baseline.require(client.table(TABLE));
+        assertThat(Checker.problems(run(load(Removals.USUAL, 1, false)))).isEmpty();
+    }
+
+    @Test
+    void aTableThatHasLostARunIsNotRewound() {
+        synthesize(new TableSpec(3_000, 0, 0, Layout.DATED, 3, 5, 16_000));
+        Store metadata = Stores.open(store()).under(TABLE).under(Storage.FOLDER);
+        metadata.delete(metadata.list("runs/", "", 1));
+
+        assertThatThrownBy(new Inventory(Stores.open(store()), TABLE)::rewind).hasMessageContaining("is gone");
     }
 
     private static LoadSettings load(Removals removals, int merges, boolean upload) {

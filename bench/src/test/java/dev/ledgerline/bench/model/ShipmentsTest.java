@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShipmentsTest {
     private static Shipments table(long files, Layout layout) {
@@ -45,9 +46,10 @@ class ShipmentsTest {
         }
     }
 
-    @Test
-    void smallPlansOfTheMainJobHoldUpToTenThousandFiles() {
-        Shipments table = table(60_000_000, Layout.DATED);
+    @ParameterizedTest
+    @ValueSource(longs = {60_000_000, 200_000_000, 600_000_000})
+    void smallPlansHoldUpToTenThousandFiles(long files) {
+        Shipments table = table(files, Layout.DATED);
         long rows = table.spec().rows();
         Queries queries = new Queries(table);
         SplittableRandom random = new SplittableRandom(2);
@@ -63,6 +65,18 @@ class ShipmentsTest {
         }
         assertThat(sizes).allMatch(size -> size <= 10_000).anyMatch(size -> size > 7_000);
         assertThat(liveMatches(table, queries.merge(0, 2_000_000))).isBetween(1_990_000L, 2_010_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {500, 50_000})
+    void someRangesOfTimeHoldEveryAppendedFile(long appended) {
+        Shipments table = table(200_000, Layout.DATED);
+        long rows = table.spec().rows();
+        List<Query> ranges = new Queries(table).holding(rows, rows + appended);
+        FileEntry entry = new FileEntry(table);
+
+        assertThat(LongStream.range(rows, rows + appended))
+                .allMatch(file -> ranges.stream().anyMatch(range -> range.mayMatch(entry.moveTo(file))));
     }
 
     @Test
