@@ -2,6 +2,7 @@ package dev.ledgerline.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.PlanRequest;
@@ -24,11 +25,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.spark.Spark3Util;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
@@ -286,6 +292,89 @@ class StockSparkTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            gap       | a c         | a   | b c
+            reordered | a c b       | a   | b c
+            wider     | a b other   | a b | c
+            shifted   | other a b c |     | a b c
+            shorter   | a b         | a b c |
+            numbered  | c=3 a=1     | a b c |
+            """)
+    void theGenericReaderFailsOnExactlyTheColumnsThatItWouldMisread(
+            String table, String columns, String right, String wrong) throws Exception {
+        append(table, parquet("SELECT 1L AS a, 2L AS b, 3L AS c"));
+        Path file = commitDirectly(table, columns);
+
+        same("SELECT * FROM " + table);
+        for (String column : words(right)) {
+            sameFromGenerics(table, column);
+        }
+        for (String column : words(wrong)) {
+            assertGenericsFail(generics(table).select(column), file);
+            assertGenericsFail(generics(table).select("a").where(Expressions.notNull(column)), file);
+            assertGenericsFail(generics(table), file);
+        }
+    }
+
+    @Test
+    void theGenericReaderNeverGivesWrongRowsForFilesThatLackThePartitionColumn() throws Exception {
+        append("split", parquet("SELECT 1L AS a, 2L AS part, 3L AS b, 4L AS c"), "part");
+        Path file = Files.move(parquet("SELECT 10L AS a, 30L AS b, 40L AS c"), folder.resolve("a store/split/x"));
+        Path unset = Files.copy(file, file.resolveSibling("y"));
+        DataFile inPartition = DataFile.of("x", Files.size(file)).withPartitionValues(Map.of("part", "20"));
+        DataFile inNull =
+                DataFile.of("y", Files.size(unset)).withPartitionValues(Collections.singletonMap("part", null));
+        client.table("split").commit(Actions.of(List.of(inPartition, inNull), List.of()));
+
+        assertThat(same("SELECT * FROM split")).hasSize(3);
+        sameFromGenerics("split", "a", "part");
+        Expression twenty = Expressions.equal("part", 20);
+        assertThat(read(generics("split").select("a").where(twenty), "a")).containsExactly("[10]");
+        assertGenericsFail(generics("split").where(twenty), file);
+        assertThat(read(generics("split").where(Expressions.equal("part", 2)), "c"))
+                .containsExactly("[4]");
+
+        append("split", parquet("SELECT * FROM split WHERE a = 10"));
+        client.table("split").commit(Actions.of(List.of(), List.of("x", "y")));
+        sameFromGenerics("split", "a", "part", "b", "c");
+    }
+
+    @Test
+    void theGenericReaderFailsOnStructsWithoutIdsAndReadsOtherCollections() throws Exception {
+        append("deep", parquet("""
+                SELECT array(1L, 2L) AS list, map('k', array(3L)) AS pairs,
+                  named_struct('x', 4L) AS box, array(named_struct('x', 5L)) AS boxes"""));
+        Path table = folder.resolve("a store/deep");
+
+        sameFromGenerics("deep", "list", "pairs");
+        for (String column : List.of("box", "box.x", "boxes")) {
+            assertGenericsFail(generics("deep").select(column), table);
+        }
+    }
+
+    @Test
+    void theGenericReaderFailsWhereAMappingIdIsNotThePosition() throws Exception {
+        createMapped("renumbered", "id").alter(ADD_COLUMN);
+        append("renumbered", parquet("SELECT 1L AS id, 'new' AS added"));
+
+        sameFromGenerics("renumbered", "id");
+        assertGenericsFail(generics("renumbered").select("added"), folder.resolve("a store/renumbered"));
+    }
+
+    @Test
+    void everyPageOfALongPlanKnowsTheSelectedColumns() throws Exception {
+        append("paged", parquet("SELECT 1L AS a, 2L AS b, 3L AS c"));
+        Path file = commitDirectly("paged", "a c");
+        List<DataFile> absent = IntStream.range(0, 25_000)
+                .mapToObj(i -> DataFile.of("absent-" + i, 1))
+                .toList();
+        client.table("paged").commit(Actions.of(absent, List.of()));
+
+        assertThat(withheldFromGenerics("paged", "a")).isEmpty();
+        assertThat(withheldFromGenerics("paged", "c")).containsExactly(file.toString());
+    }
+
     @Test
     void aPartitionWhoseValueIsNaNFailsTheQueriesThatReadIt() throws IOException {
         append("by_odd", batch(15, 25), "odd");
@@ -321,6 +410,44 @@ class StockSparkTest {
         assertThatThrownBy(() -> spark.sql("DROP TABLE unpartitioned PURGE")).hasStackTraceContaining("GC is disabled");
         assertThat(same("SELECT id FROM unpartitioned")).hasSize(60);
         assertThat(folder.resolve("a store/unpartitioned/data")).doesNotExist();
+    }
+
+    private static List<String> words(String text) {
+        return text == null ? List.of() : List.of(text.split(" ", -1));
+    }
+
+    private static IcebergGenerics.ScanBuilder generics(String table) throws Exception {
+        return IcebergGenerics.read(Spark3Util.loadIcebergTable(spark, "ledger.default." + table));
+    }
+
+    private static void sameFromGenerics(String table, String... columns) throws Exception {
+        assertThat(read(generics(table).select(columns), columns))
+                .isEqualTo(query("SELECT " + String.join(", ", columns) + " FROM " + table, At.newest()));
+    }
+
+    private static void assertGenericsFail(IcebergGenerics.ScanBuilder scan, Path file) {
+        List<String> misread = new ArrayList<>();
+        Throwable failure = catchThrowable(() -> scan.build().forEach(record -> misread.add(record.toString())));
+        assertThat(failure).as("It gave %s", misread).hasMessageContaining("Cannot decrypt data file: " + file);
+    }
+
+    private static List<String> read(IcebergGenerics.ScanBuilder scan, String... columns) throws IOException {
+        List<String> spelled = new ArrayList<>();
+        try (var records = scan.build()) {
+            records.forEach(record -> spelled.add(
+                    Values.spell(Stream.of(columns).map(record::getField).toList())));
+        }
+        return spelled.stream().sorted().toList();
+    }
+
+    private static List<String> withheldFromGenerics(String table, String column) throws Exception {
+        Table loaded = Spark3Util.loadIcebergTable(spark, "ledger.default." + table);
+        try (var tasks = loaded.newScan().select(column).planFiles()) {
+            return StreamSupport.stream(tasks.spliterator(), false)
+                    .filter(task -> task.file().keyMetadata() != null)
+                    .map(task -> task.file().location())
+                    .toList();
+        }
     }
 
     /** Commits one row of 10, 20 and so on. Each of {@code columns} is a name, or {@code name=id}. */

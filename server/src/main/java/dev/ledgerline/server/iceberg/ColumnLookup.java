@@ -5,6 +5,7 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -19,11 +20,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells whether Iceberg finds the same columns in a file as Ledgerline does. Ledgerline goes by name, in any letter
  * case. Iceberg goes by field id if the file has even one, and otherwise by exact name; what it does not find is null.
- * Immutable.
+ * Its generic Java reader has a third way, and numbers the columns of a file without ids from 1. Immutable.
  */
 final class ColumnLookup {
     private final Set<Integer> ids = new HashSet<>();
     private final Expected row;
+    private final List<Expected> columns;
 
     /**
      * A field of the table, or a member of a list or map.
@@ -43,18 +45,44 @@ final class ColumnLookup {
         DataType type = new DataType.Struct(table.schema());
         row = new Expected(
                 0, "", type, false, fields(table.schema(), schema.nameMapping(), table.partitionBy()), List.of());
+        columns = table.schema().stream()
+                .map(column -> row.fields.get(column.physicalName().toLowerCase(Locale.ROOT)))
+                .toList();
     }
 
     /** What Iceberg would get wrong, as the rest of a sentence that starts with the file's name. */
     Optional<String> misreading(FileColumn file) {
         IdentityHashMap<FileColumn, Expected> byName = new IdentityHashMap<>();
         pair(file, row, byName);
-        boolean byId = file.descendants().anyMatch(column -> column.id() != null);
+        boolean byId = file.hasIds();
         return file.descendants()
                 .map(column ->
                         byId ? misreadById(column, byName.get(column)) : misreadByName(column, byName.get(column)))
                 .filter(Objects::nonNull)
                 .findFirst();
+    }
+
+    /** The positions in the table of the columns that the generic reader would get wrong, in a file that others read. */
+    BitSet misplaced(FileColumn file) {
+        BitSet misplaced = new BitSet();
+        if (file.hasIds()) {
+            return misplaced;
+        }
+        List<String> stored = file.children().stream().map(FileColumn::name).toList();
+        Set<String> present = new HashSet<>(stored);
+        for (int i = 0; i < columns.size(); i++) {
+            Expected column = columns.get(i);
+            boolean right = column.id <= stored.size()
+                    ? stored.get(column.id - 1).equals(column.name) && !holdsStruct(column)
+                    : !present.contains(column.name);
+            misplaced.set(i, column.mustBeFound && !right);
+        }
+        return misplaced;
+    }
+
+    /** The generic reader numbers only whole columns, so it finds no field of a struct. */
+    private static boolean holdsStruct(Expected column) {
+        return column.type instanceof DataType.Struct || column.members.stream().anyMatch(ColumnLookup::holdsStruct);
     }
 
     private @Nullable String misreadById(FileColumn column, @Nullable Expected expected) {

@@ -12,17 +12,22 @@ import dev.ledgerline.core.store.Stores;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Refuses a page of a plan that holds a file which Iceberg would silently misread. A commit never opens a data file, so
- * this is the only place that can know. It reads the footers of planned files alone, which the client is about to open
- * anyway, and remembers those that passed. For one request.
+ * Refuses a page of a plan that holds a file which Iceberg would silently misread, and finds the files which only its
+ * generic reader would. A commit never opens a data file, so this is the only place that can know. It reads the footers
+ * of planned files alone, which the client is about to open anyway, and remembers those that passed. For one request.
  */
 final class FileCheck {
     /** Half of the threads that wait for the store, so that commits keep the others. */
@@ -40,8 +45,7 @@ final class FileCheck {
     /** Names the rows of a run that have passed. A new column may claim an id or a name that was harmless before. */
     private record Passed(String tableId, int columns, RunId run) {}
 
-    /** {@code passed} is shared by the files of one selection, and guarded by itself. */
-    private record Planned(Store folder, String path, long size, int row, RoaringBitmap passed) {}
+    private record Planned(Store folder, String path, long size, int row, CheckedRows passed) {}
 
     /** @param table at its newest version, since a client may read any version with the newest columns */
     FileCheck(Resources resources, TableInfo table) {
@@ -52,34 +56,45 @@ final class FileCheck {
         ownFolder = Stores.open(table.location());
     }
 
-    void requireReadable(Collection<Selection> files) {
-        List<Selection> passed = new ArrayList<>();
+    /** Returns, for each run, the rows of which the generic reader would misread one of the {@code selected} columns. */
+    Map<RunId, RoaringBitmap> requireReadable(Collection<Selection> files, BitSet selected) {
+        Map<RunId, CheckedRows> checked = new HashMap<>();
+        Set<RunId> grown = new HashSet<>();
         for (Selection selection : files) {
-            RoaringBitmap unknown = RoaringBitmap.andNot(selection.rows(), knownOf(keyOf(selection)));
+            RunId run = selection.run().ref().id();
+            CheckedRows passed = checked.computeIfAbsent(run, this::knownOf);
+            RoaringBitmap unknown = passed.unknownAmong(selection.rows());
             if (!unknown.isEmpty()) {
-                passed.add(enqueue(selection, unknown));
+                grown.add(run);
+                enqueue(selection.run().entries(unknown), passed);
             }
         }
         readBatch();
-        passed.forEach(this::remember);
+        Map<RunId, RoaringBitmap> misplaced = new HashMap<>();
+        checked.forEach((run, passed) -> {
+            misplaced.put(run, passed.misplacing(selected));
+            if (grown.contains(run)) {
+                // Of two requests that first meet a run at once one may lose, which only costs a second reading.
+                resources.cache().put(keyOf(run), passed, passed.compact());
+            }
+        });
+        return misplaced;
     }
 
-    /** Returns the rows that will have passed once the last batch is read. */
-    private Selection enqueue(Selection selection, RoaringBitmap rows) {
-        RoaringBitmap passed = new RoaringBitmap();
-        for (EntryCursor entry = selection.run().entries(rows); entry.advance(); ) {
+    private void enqueue(EntryCursor entry, CheckedRows passed) {
+        while (entry.advance()) {
             Store folder = (entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder();
             batch.add(new Planned(folder, entry.path(), entry.size(), entry.row(), passed));
             if (batch.size() == BATCH_FILES) {
                 readBatch();
             }
         }
-        return new Selection(selection.run(), passed);
     }
 
     private void readBatch() {
         resources.cores().forEachBlocking(Math.min(READERS, batch.size()), reader -> {
             FileColumn lastGood = null;
+            BitSet misplaced = new BitSet();
             for (int i = reader; i < batch.size(); i += READERS) {
                 Planned file = batch.get(i);
                 FileColumn schema = FooterSchema.of(file.folder, file.path, file.size);
@@ -87,10 +102,9 @@ final class FileCheck {
                     if (!schema.equals(lastGood)) {
                         requireReadable(file, schema);
                         lastGood = schema;
+                        misplaced = columns.misplaced(schema);
                     }
-                    synchronized (file.passed) {
-                        file.passed.add(file.row);
-                    }
+                    file.passed.add(file.row, misplaced);
                 }
             }
         });
@@ -122,23 +136,12 @@ final class FileCheck {
         return importedFolder;
     }
 
-    /** Of two requests that remember at once one may lose, which only costs a second reading. */
-    private void remember(Selection passed) {
-        Passed key = keyOf(passed);
-        RoaringBitmap rows = RoaringBitmap.or(knownOf(key), passed.rows());
-        rows.runOptimize();
-        resources.cache().put(key, rows, rows.getLongSizeInBytes());
+    private CheckedRows knownOf(RunId run) {
+        CheckedRows known = resources.cache().peek(keyOf(run));
+        return known == null ? new CheckedRows() : known;
     }
 
-    private RoaringBitmap knownOf(Passed key) {
-        RoaringBitmap known = resources.cache().peek(key);
-        return known == null ? new RoaringBitmap() : known;
-    }
-
-    private Passed keyOf(Selection selection) {
-        return new Passed(
-                table.id(),
-                table.definition().schema().size(),
-                selection.run().ref().id());
+    private Passed keyOf(RunId run) {
+        return new Passed(table.id(), table.definition().schema().size(), run);
     }
 }

@@ -11,6 +11,10 @@ record FileColumn(String name, @Nullable Integer id, List<FileColumn> children) 
         return children.stream().flatMap(child -> Stream.concat(Stream.of(child), child.descendants()));
     }
 
+    boolean hasIds() {
+        return descendants().anyMatch(column -> column.id != null);
+    }
+
     /** A list's element. Older writers leave out the level between, which Parquet's rules tell by these signs. */
     List<FileColumn> listMembers() {
         if (children.size() != 1) {

@@ -6,6 +6,9 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.scan.KeyRange;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +16,29 @@ import org.jspecify.annotations.Nullable;
  * of them can serve any page. A forged token asks for nothing that its sender could not ask for anyway.
  *
  * @param filter Iceberg's JSON
+ * @param columns the positions of those that the scan reads, as bits in hexadecimal. Null stands for all
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PlanTask(
         String tableId,
         long version,
         String filter,
+        @Nullable String columns,
         @Nullable String from,
         @Nullable String to) {
+    static String spell(BitSet columns) {
+        return HexFormat.of().formatHex(columns.toByteArray());
+    }
+
+    BitSet selectedAmong(int tableColumns) {
+        if (columns != null) {
+            return BitSet.valueOf(HexFormat.of().parseHex(columns));
+        }
+        BitSet all = new BitSet();
+        all.set(0, tableColumns);
+        return all;
+    }
+
     KeyRange range() {
         return new KeyRange(from, to);
     }
@@ -33,6 +51,7 @@ record PlanTask(
         try {
             PlanTask task = Json.mapper().readValue(Base64.getUrlDecoder().decode(token), PlanTask.class);
             if (task != null && task.tableId != null && task.filter != null) {
+                HexFormat.of().parseHex(Objects.requireNonNullElse(task.columns, ""));
                 return task;
             }
         } catch (IOException | IllegalArgumentException malformed) {

@@ -12,6 +12,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.scan.Selection;
 import dev.ledgerline.core.scan.Splits;
 import dev.ledgerline.core.store.Resources;
@@ -33,6 +34,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Plans scans for Iceberg clients. A short plan comes at once, and a long one as tokens for its pages. */
 record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
@@ -64,10 +66,12 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                 throw LedgerlineException.tooLarge("The filter is longer than " + MAX_FILTER_LENGTH + " characters.");
             }
             Table table = ledger.table(name.table());
-            List<PlanTask> pages = table.reading(snapshotOf(request, name), view -> pages(view, filter));
+            TableInfo newest = table.describe(At.newest());
+            String columns = PlanTask.spell(SelectedColumns.of(request.path("select"), newest.schema()));
+            List<PlanTask> pages = table.reading(snapshotOf(request, name), view -> pages(view, filter, columns));
             String planId = UUID.randomUUID().toString();
             if (pages.size() == 1) {
-                send(exchange, table, pages.get(0), "\"status\":\"completed\",\"plan-id\":\"" + planId + "\",");
+                send(exchange, table, newest, pages.get(0), "\"status\":\"completed\",\"plan-id\":\"" + planId + "\",");
             } else {
                 List<String> tokens = pages.stream().map(PlanTask::toToken).toList();
                 exchange.sendJson(200, Map.of("status", "completed", "plan-id", planId, "plan-tasks", tokens));
@@ -81,7 +85,9 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
             String token = parse(new String(body, StandardCharsets.UTF_8))
                     .path("plan-task")
                     .asText();
-            send(exchange, ledger.table(name.table()), PlanTask.fromToken(token), "");
+            PlanTask page = PlanTask.fromToken(token);
+            Table table = ledger.table(name.table());
+            send(exchange, table, table.describe(At.newest()), page, "");
         });
     }
 
@@ -99,10 +105,11 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
         return At.version(request.get("snapshot-id").longValue());
     }
 
-    private List<PlanTask> pages(View view, String filter) {
+    private List<PlanTask> pages(View view, String filter, String columns) {
         Condition condition = conditionOf(parse(filter), view);
         Splits splits = ledger.planner().splitEvery(view.files(), condition, FILES_PER_PAGE);
-        int mostPages = Math.max(1, TOKEN_LIST_BYTES / (2 * filter.length() + GUESSED_RANGE_BYTES));
+        int mostPages =
+                Math.max(1, TOKEN_LIST_BYTES / (2 * (filter.length() + columns.length()) + GUESSED_RANGE_BYTES));
         int rangesEach = (splits.ranges().size() + mostPages - 1) / mostPages;
         List<PlanTask> pages = new ArrayList<>();
         for (int first = 0; first < splits.ranges().size(); first += rangesEach) {
@@ -112,14 +119,14 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                     view.tableId(),
                     view.version(),
                     filter,
+                    columns,
                     from,
                     splits.ranges().get(last).to()));
         }
         return pages;
     }
 
-    private void send(Exchange exchange, Table table, PlanTask page, String fields) {
-        TableInfo newest = table.describe(At.newest());
+    private void send(Exchange exchange, Table table, TableInfo newest, PlanTask page, String fields) {
         JsonNode filter = parse(page.filter());
         ListingReply.send(
                 exchange,
@@ -132,9 +139,15 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                     // Before the reply begins, since one that breaks off could not say why.
                     Queue<Selection> planned = new ConcurrentLinkedQueue<>();
                     ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
-                    new FileCheck(resources, newest).requireReadable(planned);
+                    Map<RunId, RoaringBitmap> misplaced = new FileCheck(resources, newest)
+                            .requireReadable(
+                                    planned, page.selectedAmong(newest.schema().size()));
                     TaskFormat format = new TaskFormat(
-                            fields, view.definition(), newest.location(), Residual.of(filter, view.definition()));
+                            fields,
+                            view.definition(),
+                            newest.location(),
+                            Residual.of(filter, view.definition()),
+                            misplaced);
                     reader.accept(new WithoutFirstComma(new ScanSource(
                             table, ledger.planner().scan(view.files(), condition, page.range(), format))));
                     return view;

@@ -13,6 +13,7 @@ import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.Part;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.scan.PlanFormat;
@@ -20,7 +21,9 @@ import dev.ledgerline.core.scan.Selection;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Writes files as Iceberg's file scan tasks. Chunks are encoded in parallel and sent in any order, so each task starts
@@ -31,6 +34,13 @@ final class TaskFormat implements PlanFormat {
             literal(",{\"data-file\":{\"spec-id\":0,\"content\":\"data\",\"file-format\":\"parquet\",\"file-path\":");
     private static final byte[] SIZE = literal(",\"file-size-in-bytes\":");
     private static final byte[] RECORDS = literal(",\"record-count\":");
+
+    /**
+     * Iceberg's generic reader refuses a file that has key metadata, even if that is empty. Its readers that use the name
+     * mapping all ask the table's encryption manager, which hands them the file as it is.
+     */
+    private static final byte[] NOT_FOR_GENERIC_READER = literal(",\"key-metadata\":\"\"");
+
     private static final byte[] PARTITION = literal(",\"partition\":[");
 
     /** Iceberg's mark for a count that is not known. Engines then read the file to count its rows. */
@@ -44,9 +54,19 @@ final class TaskFormat implements PlanFormat {
     private final byte[] ownFolder;
     private final byte[] importedFolder;
     private final byte[] end;
+    private final Map<RunId, RoaringBitmap> misplaced;
 
-    /** {@code fields} are those of the reply that precede the tasks, each followed by a comma. */
-    TaskFormat(String fields, TableDefinition table, String location, String residual) {
+    /**
+     * @param fields those of the reply that precede the tasks, each followed by a comma
+     * @param misplaced the files that the generic reader would misread
+     */
+    TaskFormat(
+            String fields,
+            TableDefinition table,
+            String location,
+            String residual,
+            Map<RunId, RoaringBitmap> misplaced) {
+        this.misplaced = misplaced;
         this.header = "{" + fields + "\"file-scan-tasks\":[";
         this.partitionTypes = table.partitionColumns().stream().map(Field::type).toList();
         this.ownFolder = folder(location);
@@ -99,11 +119,12 @@ final class TaskFormat implements PlanFormat {
             out.clear();
             for (Selection selection : files) {
                 blockEnd = 0;
+                RoaringBitmap withheld = misplaced.get(selection.run().ref().id());
                 for (EntryCursor entry = selection.run().entries(selection.rows()); entry.advance(); ) {
                     if (entry.row() >= blockEnd) {
                         readBlockOf(selection.run(), entry.row());
                     }
-                    write(entry, entry.row() - blockStart);
+                    write(entry, entry.row() - blockStart, withheld != null && withheld.contains(entry.row()));
                 }
             }
             return out.view();
@@ -121,13 +142,16 @@ final class TaskFormat implements PlanFormat {
             }
         }
 
-        private void write(EntryCursor entry, int row) {
+        private void write(EntryCursor entry, int row, boolean withheld) {
             fullPath.clear();
             fullPath.raw((entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder)
                     .raw(entry.pathBytes(), 0, entry.pathLength());
             out.raw(START).string(fullPath.array(), 0, fullPath.size());
             out.raw(SIZE).number(entry.size());
             out.raw(RECORDS).number(recordCounts.isPresent(row) ? recordCounts.get(row) : UNKNOWN_COUNT);
+            if (withheld) {
+                out.raw(NOT_FOR_GENERIC_READER);
+            }
             out.raw(PARTITION);
             for (int column = 0; column < partitionValues.size(); column++) {
                 IcebergValues.write(

@@ -1,0 +1,30 @@
+package dev.ledgerline.server.iceberg;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.schema.Field;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Finds the positions of the columns that a scan reads. Iceberg's Java client lists those of the filter too. */
+final class SelectedColumns {
+    private SelectedColumns() {}
+
+    /** @param select the request's list of dotted names. Without one, every column is read */
+    static BitSet of(JsonNode select, List<Field> columns) {
+        SortedSet<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        select.forEach(name -> names.add(name.asText()));
+        BitSet selected = new BitSet();
+        for (int i = 0; i < columns.size(); i++) {
+            selected.set(i, names.isEmpty() || isAmong(columns.get(i).name(), names));
+        }
+        return selected;
+    }
+
+    private static boolean isAmong(String column, SortedSet<String> names) {
+        // A slash is the character after a dot, so that range holds the fields inside the column.
+        return names.contains(column)
+                || !names.subSet(column + ".", column + "/").isEmpty();
+    }
+}
