@@ -31,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RangeCache {
     private static final int CHUNKS_PER_REQUEST = 4;
-    private static final int LONGEST_FETCH_CHUNKS = 16;
     private static final int LONGEST_WINDOW_CHUNKS = 32;
     private static final int READ_AHEAD_THREADS = 16;
 
@@ -42,7 +41,7 @@ final class RangeCache {
     private static final int FETCHING_THREADS = 40;
 
     /** What is fetched at once must not push itself out before it is read. */
-    private static final int CAP_BYTES_PER_FETCHED_BYTE = 16;
+    private static final int ROOM_BYTES_PER_FETCHED_BYTE = 16;
 
     private static final int COPY_BUFFER_BYTES = 32 << 10;
 
@@ -130,13 +129,10 @@ final class RangeCache {
         }
     }
 
-    /** Leaves out the chunks that others are fetching. */
-    void fetchNow(String key, long offset, long length) {
-        CachedObject object = objectFor(key);
-        int end = chunkOf(Math.min(offset + length, CachedObject.CACHEABLE_BYTES) - 1) + 1;
-        for (int chunk = chunkOf(offset); chunk < end && hasRoom(); chunk++) {
-            fetch(key, object, chunk, Math.min(LONGEST_FETCH_CHUNKS, end - chunk));
-        }
+    /** Asks nothing of S3. Returns false if any of the range is not here. */
+    boolean readIfHere(String key, long offset, byte[] into, int length) {
+        CachedObject object = objects.getIfPresent(key);
+        return object != null && object.read(offset, into, 0, length);
     }
 
     /** The caller takes part, so that a few chunks do not wait behind someone else's hundreds. */
@@ -150,7 +146,7 @@ final class RangeCache {
     }
 
     private Set<Chunk> lackingChunks(List<Store.Range> ranges) {
-        long most = hasRoom() ? disk.capBytes() / CAP_BYTES_PER_FETCHED_BYTE / CHUNK_BYTES : 0;
+        long most = hasRoom() ? disk.spareRoom() / ROOM_BYTES_PER_FETCHED_BYTE / CHUNK_BYTES : 0;
         Set<Chunk> lacking = new LinkedHashSet<>();
         for (Store.Range range : ranges) {
             if (range.offset() >= 0 && range.offset() <= CachedObject.CACHEABLE_BYTES - range.length()) {
@@ -187,7 +183,7 @@ final class RangeCache {
 
     /** With spills taking the disk, a chunk would be fetched only to be thrown away. */
     private boolean hasRoom() {
-        return disk.capBytes() - disk.usedBytes() + disk.cacheBytes() > 2L * CHUNKS_PER_REQUEST * CHUNK_BYTES;
+        return disk.spareRoom() > 2L * CHUNKS_PER_REQUEST * CHUNK_BYTES;
     }
 
     private void followReader(String key, CachedObject object, int current, int behind) {

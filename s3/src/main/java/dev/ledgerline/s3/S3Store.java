@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
@@ -30,11 +31,20 @@ final class S3Store implements Store {
     private static final long USUAL_WHOLE_READ_BYTES = 64 << 10;
 
     private final Bucket bucket;
+    private final @Nullable Resources resources;
     private final @Nullable RangeCache cache;
+    private final @Nullable KeptCopies copies;
 
     S3Store(Bucket bucket, @Nullable Resources resources) {
+        this(bucket, resources, true);
+    }
+
+    private S3Store(Bucket bucket, @Nullable Resources resources, boolean keepsCopies) {
         this.bucket = bucket;
+        this.resources = resources;
         this.cache = resources == null ? null : new RangeCache(bucket, resources);
+        this.copies =
+                resources == null || cache == null || !keepsCopies ? null : new KeptCopies(bucket, cache, resources);
     }
 
     @Override
@@ -66,7 +76,9 @@ final class S3Store implements Store {
         if (offset < 0) {
             throw CorruptException.shorterThan(name, offset + length);
         }
-        if (length == 0 || (cache != null && cache.read(name, offset, into, at, length))) {
+        if (length == 0
+                || (copies != null && copies.read(name, offset, into, at, length))
+                || (cache != null && cache.read(name, offset, into, at, length))) {
             return;
         }
         long received =
@@ -78,7 +90,7 @@ final class S3Store implements Store {
 
     @Override
     public void readAhead(String name, long offset, long length) {
-        if (cache != null) {
+        if (cache != null && !isKept(name, offset, length)) {
             cache.readAhead(name, offset, length);
         }
     }
@@ -90,16 +102,26 @@ final class S3Store implements Store {
 
     @Override
     public void fetchAll(List<Range> ranges) {
-        if (cache != null) {
-            cache.fetchAll(ranges);
+        List<Range> unkept = ranges.stream()
+                .filter(range -> !isKept(range.name(), range.offset(), range.length()))
+                .toList();
+        if (cache != null && !unkept.isEmpty()) {
+            cache.fetchAll(unkept);
         }
     }
 
     @Override
-    public void fetch(String name, long offset, long length) {
-        if (cache != null) {
-            cache.fetchNow(name, offset, length);
-        }
+    public boolean keep(String name, String owner, Supplier<List<Span>> spans) {
+        return copies != null && copies.keep(Names.checked(name), owner, spans);
+    }
+
+    private boolean isKept(String name, long offset, long length) {
+        return copies != null && copies.covers(name, offset, length);
+    }
+
+    @Override
+    public Store afresh() {
+        return new S3Store(bucket, resources, false);
     }
 
     @Override
@@ -115,6 +137,9 @@ final class S3Store implements Store {
     public void distrust(String name) {
         if (cache != null) {
             cache.forget(name);
+        }
+        if (copies != null) {
+            copies.forget(name);
         }
     }
 

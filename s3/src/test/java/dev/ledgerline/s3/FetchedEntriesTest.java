@@ -15,15 +15,22 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.StreamId;
+import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.Stores;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
 
 class FetchedEntriesTest {
@@ -49,6 +56,32 @@ class FetchedEntriesTest {
                 assertThat(rowsOf(run, path(row))).containsExactly(row);
             }
             assertThat(bucket.relay.requests()).hasSize(requests);
+        }
+    }
+
+    @Test
+    void pathsThatAPowerCutZeroedAreReadFromS3Again(@TempDir Path directory) throws IOException {
+        String location = S3Server.shared().newLocation();
+        RunRef ref;
+        try (Resources before = Resources.open(64 << 20, directory, 64 << 20)) {
+            Runs runs = new Runs(Stores.open(location, before), before);
+            ref = write(runs);
+            runs.fetchEntries(ref);
+        }
+        try (Stream<Path> files = Files.list(directory.resolve("ledgerline-paths"))) {
+            for (Path file : files.toList()) {
+                byte[] bytes = Files.readAllBytes(file);
+                Arrays.fill(bytes, 0, bytes.length / 2, (byte) 0);
+                Files.write(file, bytes);
+            }
+        }
+
+        try (Resources after = Resources.open(64 << 20, directory, 64 << 20)) {
+            Run run = new Runs(Stores.open(location, after), after).open(ref);
+            assertThat(after.disk().cacheBytes()).isPositive();
+            for (int row = 0; row < ROWS; row += 997) {
+                assertThat(rowsOf(run, path(row))).containsExactly(row);
+            }
         }
     }
 

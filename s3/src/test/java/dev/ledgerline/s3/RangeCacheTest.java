@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.store.Spill;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Upload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,7 +76,9 @@ class RangeCacheTest {
 
     @Test
     void scatteredReadsAmongPresentChunksFetchNothingBeyondThem() {
-        bucket.store.fetch("part", 0, 8L * CHUNK_BYTES);
+        for (long chunk = 0; chunk < 8; chunk++) {
+            bucket.store.fetchAll(List.of(new Store.Range("part", chunk * CHUNK_BYTES, 1)));
+        }
         for (int chunk : new int[] {7, 3, 6, 1, 5, 2}) {
             assertReads("part", chunk * CHUNK_BYTES - 500, 1000);
         }
@@ -84,7 +88,7 @@ class RangeCacheTest {
 
         assertThat(bucket.relay.requests())
                 .filteredOn(head -> head.startsWith("GET") && head.contains("/part "))
-                .hasSize(1);
+                .hasSize(8);
     }
 
     @Test

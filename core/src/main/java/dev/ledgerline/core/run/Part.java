@@ -111,23 +111,16 @@ public final class Part {
         }
     }
 
-    /** The stretches of the object that hold the entry pages, and their filters and indexes. */
-    void forEachEntryStretch(Extents.Stretches visitor) {
+    /** Visits all of the object but its footer and its blocks: entry pages, filters, indexes and directories. */
+    void visitAllButBlocks(Extents.Stretches visitor) {
         int segments = segments().zones();
-        Extents pieces = new Extents(segments);
         PageIndex pages = pageIndex();
         for (int segment = 0; segment < segments; segment++) {
             int page = segment * Layout.SEGMENT_PAGES;
-            pieces.set(segment, pages.offset(page), pages.length(page) + pages.bytesAfter(page));
+            visitor.accept(pages.offset(page), (long) pages.length(page) + pages.bytesAfter(page));
         }
-        int leading = PartSections.leading(segments);
-        for (int section = 0; section < leading; section++) {
-            pieces.set(
-                    segments + section,
-                    footer.sections().offset(section),
-                    footer.sections().length(section));
-        }
-        pieces.forEachStretch(segments + leading, visitor);
+        int directories = blockCount() > 1 ? footer.streamCodes().length : 0;
+        footer.sections().forEachStretch(PartSections.leading(segments) + directories, visitor);
     }
 
     KeyZones segments() {

@@ -3,11 +3,16 @@ package dev.ledgerline.core.run;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** The runs in one store: a table's {@code _ledgerline} folder, or a spill. Thread-safe. */
 public final class Runs {
     private static final int FETCHED_WHOLE_BYTES = 1 << 20;
-    private static final int PARTS_FETCHED_AT_ONCE = 6;
+    private static final int PARTS_FETCHED_AT_ONCE = 12;
 
     private final Store store;
     private final String location;
@@ -40,22 +45,48 @@ public final class Runs {
         return new RunWriter(new RunOutput(this, bornSlot, inlineLimitBytes), resources.memory(), use);
     }
 
-    /** Has a remote store copy all but a run's statistics to the local disk, and waits. A small run is copied whole. */
-    public void fetchEntries(RunRef ref) {
+    /**
+     * Has the store {@linkplain Store#keep keep} all but a run's statistics close, and waits. A small run is kept whole.
+     *
+     * @return false if there was no room for all of it
+     */
+    public boolean fetchEntries(RunRef ref) {
         if (ref.isInline()) {
-            return;
+            return true;
         }
         if (ref.parts() == 1 && ref.bytes() <= FETCHED_WHOLE_BYTES) {
-            store.fetch(Layout.objectName(ref.id(), 0), 0, ref.bytes());
-            return;
+            return keep(ref, 0, out -> out.accept(0, ref.bytes()));
         }
         Run run = open(ref);
-        int fetchers = Math.min(ref.parts(), PARTS_FETCHED_AT_ONCE);
-        resources.cores().forEachBlocking(fetchers, first -> {
-            for (int part = first; part < ref.parts(); part += fetchers) {
-                String name = Layout.objectName(ref.id(), part);
-                run.part(part).forEachEntryStretch((offset, length) -> store.fetch(name, offset, length));
+        if (run.hasManifest() && !keep(ref, Layout.MANIFEST, out -> visitManifest(ref, out))) {
+            return false;
+        }
+        AtomicInteger next = new AtomicInteger();
+        AtomicBoolean fits = new AtomicBoolean(true);
+        resources.cores().forEachBlocking(Math.min(ref.parts(), PARTS_FETCHED_AT_ONCE), fetcher -> {
+            for (int part = next.getAndIncrement(); part < ref.parts() && fits.get(); part = next.getAndIncrement()) {
+                fits.compareAndSet(true, keepEntries(run, part));
             }
+        });
+        return fits.get();
+    }
+
+    private static void visitManifest(RunRef ref, Extents.Stretches out) {
+        ref.visitFooter((offset, length) -> out.accept(0, offset + length));
+    }
+
+    private boolean keepEntries(Run run, int part) {
+        return keep(run.ref(), part, out -> {
+            run.part(part).visitAllButBlocks(out);
+            run.visitFooter(part, out);
+        });
+    }
+
+    private boolean keep(RunRef ref, int part, Consumer<Extents.Stretches> stretches) {
+        return store.keep(Layout.objectName(ref.id(), part), ref.id().toString(), () -> {
+            List<Store.Span> spans = new ArrayList<>();
+            stretches.accept((offset, length) -> spans.add(new Store.Span(offset, length)));
+            return Store.Span.joined(spans, 0);
         });
     }
 

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,26 +14,30 @@ import org.jspecify.annotations.Nullable;
  * for a failing disk: the caller is told, and does without. Thread-safe.
  */
 public final class CacheFile {
-    private static final String KEPT = "kept-";
-    private static final Pattern KEY = Pattern.compile("[A-Za-z0-9._=-]{1,150}");
+    private static final Pattern KEPT = Pattern.compile("kept-([A-Za-z0-9-]{1,60})\\+([A-Za-z0-9._=-]{1,150})");
 
     private final DiskSpace space;
     private final LocalFile file;
+    private final LocalFolder folder;
+    private final String owner;
     private volatile @Nullable String key;
     private volatile long lastUse;
 
-    CacheFile(DiskSpace space, LocalFile file) {
+    CacheFile(DiskSpace space, LocalFile file, LocalFolder folder, String owner) {
+        this.folder = folder;
+        this.owner = owner;
         this.space = space;
         this.file = file;
     }
 
     /** Takes over what an earlier process left at {@code path} if it was kept and fits, and deletes it otherwise. */
-    static void recover(DiskSpace space, Path path) throws IOException {
-        String name = path.getFileName().toString();
+    static void recover(DiskSpace space, LocalFolder folder, Path path) throws IOException {
+        Matcher name = KEPT.matcher(path.getFileName().toString());
+        boolean kept = name.matches();
         long size = Files.size(path);
-        CacheFile found = new CacheFile(space, new LocalFile(path, size));
-        if (name.startsWith(KEPT) && size > 0 && space.growCache(found, size)) {
-            space.keep(found, name.substring(KEPT.length()));
+        CacheFile found = new CacheFile(space, new LocalFile(path, size), folder, kept ? name.group(1) : "");
+        if (kept && size > 0 && space.growCache(found, size)) {
+            space.keep(found, name.group(2));
         } else {
             Files.delete(path);
         }
@@ -67,7 +72,7 @@ public final class CacheFile {
             return true;
         } catch (IOException failure) {
             delete();
-            space.relieveIfFull();
+            space.relieveIfFull(folder);
             return false;
         }
     }
@@ -85,13 +90,13 @@ public final class CacheFile {
 
     /**
      * Lets {@link LocalDisk#findCacheFile} find this finished file, also after a restart, in place of any other with
-     * the key. Call it once.
+     * the key. Call it once, on a file that has an owner.
      *
      * @param key up to 150 letters, digits and {@code . _ = -}
      * @return false if the file is gone
      */
     public boolean keepAs(String key) {
-        if (!KEY.matcher(key).matches() || this.key != null) {
+        if (!KEPT.matcher(fileName(key)).matches() || this.key != null) {
             throw new IllegalArgumentException("Cannot keep a cache file as '" + key + "'.");
         }
         try {
@@ -119,9 +124,22 @@ public final class CacheFile {
         return key;
     }
 
+    LocalFolder folder() {
+        return folder;
+    }
+
+    /** Empty if it has none. */
+    String owner() {
+        return owner;
+    }
+
     void takeKey(String newKey) throws IOException {
-        file.rename(KEPT + newKey);
+        file.rename(fileName(newKey));
         key = newKey;
+    }
+
+    private String fileName(String newKey) {
+        return "kept-" + owner + "+" + newKey;
     }
 
     long lastUse() {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +93,12 @@ final class DirectoryStore implements Store {
 
     /** Reads the range and drops it, which leaves it in the system's page cache. */
     @Override
-    public void fetch(String name, long offset, long length) {
+    public boolean keep(String name, String owner, Supplier<List<Span>> spans) {
+        spans.get().forEach(span -> readIntoPageCache(name, span.offset(), span.length()));
+        return true;
+    }
+
+    private void readIntoPageCache(String name, long offset, long length) {
         byte[] piece = new byte[(int) Math.min(length, FETCHED_PIECE_BYTES)];
         for (long done = 0; done < length; done += piece.length) {
             read(name, offset + done, piece, 0, (int) Math.min(piece.length, length - done));

@@ -4,15 +4,19 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The accounts of a local disk. Room is charged before it is written and credited after it is deleted, so the cap is
- * never crossed. The least recently used cache files go first. Thread-safe.
+ * never crossed. Spare cache files go before held ones, and of each kind the least recently used. Thread-safe.
  */
 final class DiskSpace {
     private static final long BLOCK_BYTES = 4096;
@@ -20,21 +24,29 @@ final class DiskSpace {
     /** A generous directory entry. Directories never shrink, so the most files ever held stay charged. */
     private static final long ENTRY_BYTES = 256;
 
-    /** The local directory and its one folder. */
-    private static final long BASE_BYTES = 2 * BLOCK_BYTES;
+    /** The local directory and its folders. */
+    private static final long BASE_BYTES = (1 + LocalFolder.values().length) * BLOCK_BYTES;
 
-    /** Bounds the heap that describes them. */
-    private static final int MOST_CACHE_FILES = 16_384;
+    /** Bounds the heap that describes them, which is under a kilobyte each. */
+    private static final long MOST_CACHE_FILES =
+            Math.max(16_384, Runtime.getRuntime().maxMemory() / (24 << 10));
+
+    /** Held files leave this part of the cap to the others, through which merges and index builds read. */
+    private static final int SPARE_SHARE = 32;
+
+    /** Spare files leave this much of a file system free, whatever the cap allows. */
+    private static final long FREE_BYTES = 64 << 20;
 
     /** A full disk gets back this part of the caches. */
     private static final int FREED_SHARE = 8;
 
     private final Path directory;
     private final long capBytes;
-    private final EvictionOrder cacheFiles = new EvictionOrder();
+    private final Map<LocalFolder, FileStore> devices;
+    private final CacheFiles cacheFiles = new CacheFiles();
     private final Map<String, CacheFile> kept = new ConcurrentHashMap<>();
     private long spillBytes;
-    private long cacheBytes;
+    private long grownUncheckedBytes;
     private int spillFiles;
     private int peakFiles;
     private boolean closed;
@@ -42,7 +54,8 @@ final class DiskSpace {
     /** Counts growths of cache files, and is the clock by which their uses are stamped. */
     private volatile long tick;
 
-    DiskSpace(Path directory, long capBytes) {
+    DiskSpace(Path directory, long capBytes, Map<LocalFolder, FileStore> devices) {
+        this.devices = devices;
         this.directory = directory;
         this.capBytes = capBytes;
     }
@@ -56,7 +69,7 @@ final class DiskSpace {
     }
 
     synchronized long usedBytes() {
-        return BASE_BYTES + inBlocks(peakFiles * ENTRY_BYTES) + spillBytes + cacheBytes;
+        return BASE_BYTES + inBlocks(peakFiles * ENTRY_BYTES) + spillBytes + cacheBytes();
     }
 
     synchronized long spillBytes() {
@@ -64,7 +77,25 @@ final class DiskSpace {
     }
 
     synchronized long cacheBytes() {
-        return cacheBytes;
+        return cacheFiles.bytes();
+    }
+
+    synchronized long heldBytes() {
+        return cacheFiles.heldBytes();
+    }
+
+    /** What spare files can take without evicting each other. */
+    synchronized long spareRoom() {
+        long forCaches = capBytes - (usedBytes() - cacheBytes());
+        return Math.min(forCaches, Math.max(capBytes / SPARE_SHARE, forCaches - heldBytes()));
+    }
+
+    synchronized boolean canHold(long bytes) {
+        return bytes <= spareRoom() - capBytes / SPARE_SHARE;
+    }
+
+    synchronized void hold(String holder, Set<String> owners) {
+        cacheFiles.hold(holder, owners);
     }
 
     /** Charges for a spill file that grows from one size to another, or refuses. */
@@ -78,6 +109,7 @@ final class DiskSpace {
                                     + " was written. Raise --spill-cap, or send less at once.")
                             .formatted(Sizes.describe(capBytes), Sizes.describe(spillBytes)));
         }
+        keepDevicesFree(extra);
         spillBytes += extra;
         spillFiles += isNew ? 1 : 0;
         notePeak();
@@ -91,7 +123,7 @@ final class DiskSpace {
     /** Charges a spill file as a cache file from now on. */
     synchronized CacheFile moveToCache(LocalFile file) {
         releaseSpill(file.size());
-        CacheFile moved = new CacheFile(this, file);
+        CacheFile moved = new CacheFile(this, file, LocalFolder.SCRATCH, "");
         if (!growCache(moved, file.size())) {
             moved.deleteFromDisk();
         }
@@ -105,17 +137,17 @@ final class DiskSpace {
         boolean isNew = !cacheFiles.contains(file);
         long extra = inBlocks(toBytes) - cacheFiles.chargedBytes(file);
         // Checked first, so that a file that can never fit does not flush all others on its way.
-        if (closed || file.isGone() || inBlocks(toBytes) > capBytes - (usedBytes() - cacheBytes)) {
+        if (closed || file.isGone() || inBlocks(toBytes) > capBytes - (usedBytes() - cacheBytes())) {
             return false;
         }
+        keepDevicesFree(extra);
         if (isNew && cacheFiles.size() >= MOST_CACHE_FILES) {
-            evictOne();
+            evictOne(0, any -> true);
         }
         if (!makeRoom(extra, isNew) || file.isGone()) {
             return false;
         }
         cacheFiles.put(file, inBlocks(toBytes));
-        cacheBytes += extra;
         notePeak();
         return true;
     }
@@ -139,37 +171,72 @@ final class DiskSpace {
 
     synchronized void evict(CacheFile file) {
         file.deleteFromDisk();
-        cacheBytes -= cacheFiles.remove(file);
+        cacheFiles.remove(file);
         String key = file.key();
         if (key != null) {
             kept.remove(key, file);
         }
     }
 
-    /** For a disk that is full below the cap. Says whether that freed anything. */
+    /** For a disk that is too full for a spill, although below the cap. Says whether that freed anything. */
     synchronized boolean evictHalf() {
-        long before = cacheBytes;
-        while (cacheBytes > before / 2) {
-            evictOne();
-        }
-        return before > 0;
+        return free(LocalFolder.SCRATCH, bytesBeside(LocalFolder.SCRATCH) / 2);
     }
 
     /**
      * After a cache file could not be written. A disk that is full below the cap would otherwise keep its oldest files
      * for good, and lose each new one.
      */
-    void relieveIfFull() {
-        relieve(directory.toFile()::getUsableSpace);
+    void relieveIfFull(LocalFolder folder) {
+        relieve(folder, () -> freeBytes(folder));
     }
 
     /** Asks for the free bytes under the lock, so that many writers who fail together evict only once. */
-    synchronized void relieve(LongSupplier freeBytes) {
-        long before = cacheBytes;
-        long lacking = before / FREED_SHARE - freeBytes.getAsLong();
-        while (before - cacheBytes < lacking) {
-            evictOne();
+    synchronized void relieve(LocalFolder folder, LongSupplier freeBytes) {
+        free(folder, bytesBeside(folder) / FREED_SHARE - freeBytes.getAsLong());
+    }
+
+    private boolean free(LocalFolder folder, long bytes) {
+        long before = cacheBytes();
+        boolean more = true;
+        while (more && before - cacheBytes() < bytes) {
+            more = evictOne(0, beside(folder));
         }
+        return cacheBytes() < before;
+    }
+
+    /** One cap covers folders that may lie on several file systems, so spare files could fill the smallest. */
+    private void keepDevicesFree(long grownBytes) {
+        grownUncheckedBytes += grownBytes;
+        if (grownUncheckedBytes > FREE_BYTES / 4) {
+            grownUncheckedBytes = 0;
+            devices.keySet().forEach(folder -> evictSpare(folder, FREE_BYTES - freeBytes(folder)));
+        }
+    }
+
+    synchronized void evictSpare(LocalFolder folder, long bytes) {
+        for (long goal = cacheBytes() - bytes; cacheBytes() > goal; ) {
+            CacheFile victim = cacheFiles.spareVictim(beside(folder));
+            if (victim == null) {
+                return;
+            }
+            evict(victim);
+        }
+    }
+
+    private long freeBytes(LocalFolder folder) {
+        return directory.resolve(folder.fileName).toFile().getUsableSpace();
+    }
+
+    private Predicate<CacheFile> beside(LocalFolder folder) {
+        return file -> Objects.equals(devices.get(file.folder()), devices.get(folder));
+    }
+
+    private long bytesBeside(LocalFolder folder) {
+        return cacheFiles.files().stream()
+                .filter(beside(folder))
+                .mapToLong(cacheFiles::chargedBytes)
+                .sum();
     }
 
     LedgerlineException writeFailed(IOException cause) {
@@ -196,17 +263,21 @@ final class DiskSpace {
     private boolean makeRoom(long bytes, boolean forNewFile) {
         int files = spillFiles + cacheFiles.size() + (forNewFile ? 1 : 0);
         long needed = bytes + inBlocks(Math.max(files, peakFiles) * ENTRY_BYTES) - inBlocks(peakFiles * ENTRY_BYTES);
-        if (needed > capBytes - (usedBytes() - cacheBytes)) {
+        if (needed > capBytes - (usedBytes() - cacheBytes())) {
             return false;
         }
         while (needed > capBytes - usedBytes()) {
-            evictOne();
+            evictOne(capBytes / SPARE_SHARE, any -> true);
         }
         return true;
     }
 
-    private void evictOne() {
-        evict(cacheFiles.leastRecentlyUsed());
+    private boolean evictOne(long spareBytes, Predicate<CacheFile> eligible) {
+        CacheFile victim = cacheFiles.victim(spareBytes, eligible);
+        if (victim != null) {
+            evict(victim);
+        }
+        return victim != null;
     }
 
     private void notePeak() {

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cache files with their charges, least recently used first. A read only stamps its file, without a lock; the file is
@@ -17,6 +19,11 @@ final class EvictionOrder {
     private final TreeSet<Place> order =
             new TreeSet<>(Comparator.comparingLong(Place::lastUse).thenComparingLong(Place::serial));
     private long serial;
+    private long bytes;
+
+    long bytes() {
+        return bytes;
+    }
 
     int size() {
         return places.size();
@@ -40,6 +47,7 @@ final class EvictionOrder {
         Place place = new Place(file, chargedBytes, file.lastUse(), serial++);
         places.put(file, place);
         order.add(place);
+        bytes += chargedBytes;
     }
 
     /** Returns what the file was charged. */
@@ -49,15 +57,20 @@ final class EvictionOrder {
             return 0;
         }
         order.remove(place);
+        bytes -= place.chargedBytes();
         return place.chargedBytes();
     }
 
-    CacheFile leastRecentlyUsed() {
-        Place first = order.first();
-        while (first.file().lastUse() > first.lastUse()) {
-            put(first.file(), first.chargedBytes());
-            first = order.first();
+    @Nullable
+    CacheFile leastRecentlyUsed(Predicate<CacheFile> eligible) {
+        for (Place place = order.isEmpty() ? null : order.first(); place != null; place = order.higher(place)) {
+            CacheFile file = place.file();
+            if (file.lastUse() > place.lastUse()) {
+                put(file, place.chargedBytes());
+            } else if (eligible.test(file)) {
+                return file;
+            }
         }
-        return first.file();
+        return null;
     }
 }

@@ -3,6 +3,7 @@ package dev.ledgerline.core.store;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One folder of another store, which checks the joined names. */
@@ -56,12 +57,17 @@ final class FolderStore implements Store {
     }
 
     @Override
-    public void fetch(String name, long offset, long length) {
+    public boolean keep(String name, String owner, Supplier<List<Span>> spans) {
         try {
-            parent.fetch(prefix + name, offset, length);
+            return parent.keep(prefix + name, owner, spans);
         } catch (CorruptException damage) {
             throw damage.renamed(name);
         }
+    }
+
+    @Override
+    public Store afresh() {
+        return new FolderStore(parent.afresh(), folder);
     }
 
     @Override

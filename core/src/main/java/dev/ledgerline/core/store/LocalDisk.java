@@ -7,9 +7,12 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,25 +24,22 @@ import org.jspecify.annotations.Nullable;
  * files fill what is left, and are evicted when anything else needs the room. Nothing here is synced. Thread-safe.
  */
 public final class LocalDisk implements AutoCloseable {
-    private static final String FILES = "ledgerline-files";
     private static final String LOCK = "ledgerline.lock";
 
     /** Closing any handle to a file drops the process's lock on it, so a second owner here must not even open it. */
     private static final Set<Path> OWNED = ConcurrentHashMap.newKeySet();
 
     private final Path directory;
-    private final Path files;
     private final FileChannel lock;
     private final DiskSpace space;
     private final boolean temporary;
     private final AtomicLong lastNumber = new AtomicLong();
 
-    private LocalDisk(Path directory, FileChannel lock, long capBytes, boolean temporary) {
+    private LocalDisk(Path directory, FileChannel lock, DiskSpace space, boolean temporary) {
         this.temporary = temporary;
         this.directory = directory;
-        this.files = directory.resolve(FILES);
         this.lock = lock;
-        this.space = new DiskSpace(directory, capBytes);
+        this.space = space;
     }
 
     /** Takes the directory for this process alone, and deletes the spills that an earlier one left. */
@@ -58,9 +58,13 @@ public final class LocalDisk implements AutoCloseable {
 
     private static LocalDisk open(Path directory, long capBytes, boolean temporary) {
         try {
-            Files.createDirectories(directory.resolve(FILES));
+            Map<LocalFolder, FileStore> devices = new EnumMap<>(LocalFolder.class);
+            for (LocalFolder folder : LocalFolder.values()) {
+                Path path = directory.resolve(folder.fileName);
+                devices.put(folder, Files.getFileStore(Files.isDirectory(path) ? path : Files.createDirectories(path)));
+            }
             Path real = directory.toRealPath();
-            LocalDisk disk = new LocalDisk(real, lock(real), capBytes, temporary);
+            LocalDisk disk = new LocalDisk(real, lock(real), new DiskSpace(real, capBytes, devices), temporary);
             try {
                 disk.recover();
             } catch (IOException | RuntimeException failure) {
@@ -86,9 +90,40 @@ public final class LocalDisk implements AutoCloseable {
         return new Spill(this);
     }
 
-    /** An empty cache file. It is gone after a restart unless it is {@linkplain CacheFile#keepAs kept}. */
+    /** An empty cache file, which is spare and ends with the process. */
     public CacheFile newCacheFile() {
-        return new CacheFile(space, newFile());
+        return newCacheFile(LocalFolder.SCRATCH, "");
+    }
+
+    /**
+     * An empty cache file. It is gone after a restart unless it is {@linkplain CacheFile#keepAs kept}.
+     *
+     * @param owner what it is made from, for {@link #hold}: up to 60 letters, digits and dashes
+     */
+    public CacheFile newCacheFile(LocalFolder folder, String owner) {
+        return new CacheFile(space, newFile(folder), folder, owner);
+    }
+
+    /**
+     * Has the files of these owners, present and future, outlast all that nobody holds, which are called spare. Replaces
+     * what {@code holder} held before.
+     */
+    public void hold(String holder, Set<String> owners) {
+        space.hold(holder, owners);
+    }
+
+    /** Whether this much more can be held without evicting what is held already. */
+    public boolean canHold(long bytes) {
+        return space.canHold(bytes);
+    }
+
+    public long heldBytes() {
+        return space.heldBytes();
+    }
+
+    /** What spare files can take without evicting each other. */
+    public long spareRoom() {
+        return space.spareRoom();
     }
 
     /**
@@ -130,12 +165,14 @@ public final class LocalDisk implements AutoCloseable {
 
     private void removeDirectory() {
         try {
-            for (Path file : listFiles()) {
-                Files.deleteIfExists(file);
+            for (LocalFolder folder : LocalFolder.values()) {
+                for (Path file : listFiles(folder)) {
+                    Files.deleteIfExists(file);
+                }
+                Files.deleteIfExists(directory.resolve(folder.fileName));
             }
-            for (Path path : List.of(files, directory.resolve(LOCK), directory)) {
-                Files.deleteIfExists(path);
-            }
+            Files.deleteIfExists(directory.resolve(LOCK));
+            Files.deleteIfExists(directory);
         } catch (IOException leftBehind) {
             // It is a temporary directory, which the system cleans.
         }
@@ -145,8 +182,8 @@ public final class LocalDisk implements AutoCloseable {
         return space;
     }
 
-    LocalFile newFile() {
-        return new LocalFile(files.resolve("scratch-" + lastNumber.incrementAndGet()), 0);
+    LocalFile newFile(LocalFolder folder) {
+        return new LocalFile(directory.resolve(folder.fileName).resolve("scratch-" + lastNumber.incrementAndGet()), 0);
     }
 
     private static FileChannel lock(Path directory) throws IOException {
@@ -173,14 +210,17 @@ public final class LocalDisk implements AutoCloseable {
     }
 
     private void recover() throws IOException {
-        for (Path path : listFiles()) {
-            CacheFile.recover(space, path);
+        for (LocalFolder folder : LocalFolder.values()) {
+            for (Path path : listFiles(folder)) {
+                CacheFile.recover(space, folder, path);
+            }
         }
     }
 
-    private List<Path> listFiles() throws IOException {
-        try (Stream<Path> paths = Files.list(files)) {
-            return paths.sorted().toList();
+    /** A mount may have a {@code lost+found}. */
+    private List<Path> listFiles(LocalFolder folder) throws IOException {
+        try (Stream<Path> paths = Files.list(directory.resolve(folder.fileName))) {
+            return paths.filter(Files::isRegularFile).sorted().toList();
         }
     }
 }

@@ -126,7 +126,7 @@ public final class Spill implements Store, AutoCloseable {
 
     private final class SpillFile implements Upload {
         private final String name;
-        private final LocalFile file = disk.newFile();
+        private final LocalFile file = disk.newFile(LocalFolder.SCRATCH);
         private boolean published;
 
         SpillFile(String name) {

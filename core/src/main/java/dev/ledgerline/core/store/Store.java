@@ -2,7 +2,10 @@ package dev.ledgerline.core.store;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,27 @@ public interface Store {
 
     /** Some bytes of an object. */
     record Range(String name, long offset, long length) {}
+
+    /** The same, where the object goes without saying. */
+    record Span(long offset, long length) {
+        public long end() {
+            return offset + length;
+        }
+
+        /** In order, with those that lie up to {@code gapBytes} apart as one. */
+        public static List<Span> joined(List<Span> spans, long gapBytes) {
+            List<Span> joined = new ArrayList<>();
+            for (Span span : spans.stream()
+                    .sorted(Comparator.comparingLong(Span::offset))
+                    .toList()) {
+                boolean joins = !joined.isEmpty()
+                        && span.offset - joined.get(joined.size() - 1).end() <= gapBytes;
+                Span first = joins ? joined.remove(joined.size() - 1) : span;
+                joined.add(new Span(first.offset, Math.max(first.end(), span.end()) - first.offset));
+            }
+            return joined;
+        }
+    }
 
     /**
      * Creates an object if none has the name: atomically, and durably on return. The buffers are left unchanged.
@@ -48,8 +72,23 @@ public interface Store {
         return false;
     }
 
-    /** Like {@link #readAhead}, but on the caller's thread, so that it is neither dropped nor in a reader's way. */
-    default void fetch(String name, long offset, long length) {}
+    /**
+     * Brings some of an object close, on the caller's thread. A remote store copies it to the local disk, where it
+     * outlives the process. A power cut can damage such a copy, so this is only for objects whose readers check sums
+     * and call {@link #distrust}.
+     *
+     * @param owner see {@link LocalDisk#hold}
+     * @param spans ascending and apart, and the same at every call; not asked for if the copy exists
+     * @return false if there was no room
+     */
+    default boolean keep(String name, String owner, Supplier<List<Span>> spans) {
+        return true;
+    }
+
+    /** The same store, without anything that has been cached so far. For finding out what it really holds. */
+    default Store afresh() {
+        return this;
+    }
 
     /**
      * Has a remote store fetch these ranges side by side, and waits. It may leave some out, and reports no failure: the

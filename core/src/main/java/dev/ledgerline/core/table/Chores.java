@@ -52,8 +52,8 @@ final class Chores {
     }
 
     /** Returns whether there was work. */
-    boolean warm() {
-        return round("warming", warmer::runDue);
+    boolean warm(Compactor.Lane lane) {
+        return round("warming " + lane, () -> warmer.runDue(lane));
     }
 
     /** Keeps up with the log, so that the next request finds little to catch up on. */
@@ -102,6 +102,7 @@ final class Chores {
                 state.upkeep().checkpointVersion(),
                 state.definition().checkpointInterval(),
                 state.files().runs().size(),
+                warmer.coldRows(state),
                 state.merges().size(),
                 state.sequencerAddress(),
                 table.head().leads(state),

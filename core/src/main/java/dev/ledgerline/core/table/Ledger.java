@@ -175,8 +175,8 @@ public final class Ledger implements AutoCloseable {
         return resources.platform();
     }
 
-    boolean warm() {
-        return forEachTable(Chores::warm);
+    boolean warm(Compactor.Lane lane) {
+        return forEachTable(chores -> chores.warm(lane));
     }
 
     void follow() {

@@ -30,7 +30,8 @@ public final class Maintenance implements AutoCloseable {
         maintenance.loop("checkpoint", Duration.ofMillis(10), ledger::checkpointDue);
         maintenance.loop("compact-small", Duration.ofMillis(100), () -> ledger.compactDue(Compactor.Lane.SMALL));
         maintenance.loop("compact-large", Duration.ofMillis(500), () -> ledger.compactDue(Compactor.Lane.LARGE));
-        maintenance.loop("warm", Duration.ofMillis(50), ledger::warm);
+        maintenance.loop("warm-small", Duration.ofMillis(20), () -> ledger.warm(Compactor.Lane.SMALL));
+        maintenance.loop("warm-large", Duration.ofMillis(50), () -> ledger.warm(Compactor.Lane.LARGE));
         maintenance.every("follow", Duration.ofMillis(250), ledger::follow);
         maintenance.every("watch", Duration.ofMillis(250), ledger::watch);
         maintenance.every("tend", Duration.ofMillis(500), ledger::tend);

@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 /**
  * What a process last knew of a table, for monitoring.
  *
+ * @param coldRows in runs whose paths this process has yet to fetch
  * @param sequencer its address, or the empty string
  * @param leading whether that is this process
  * @param takeovers by this process
@@ -15,6 +16,7 @@ public record TableStatus(
         long lastCheckpoint,
         int checkpointInterval,
         int runs,
+        long coldRows,
         int openMerges,
         String sequencer,
         boolean leading,

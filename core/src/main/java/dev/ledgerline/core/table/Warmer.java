@@ -1,24 +1,22 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.merge.MergeObjects;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.LocalDisk;
+import dev.ledgerline.core.upkeep.Compactor;
+import dev.ledgerline.core.upkeep.Compactor.Lane;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Fetches, ahead of need, what plans and commits read at random: the paths, filters and footers of the live runs. From
  * a remote store they go to the local disk, and from a directory to the page cache. A plan of 600 scattered files would
- * otherwise wait for 600 requests or seeks. One thread at a time.
+ * otherwise wait for 600 requests or seeks. It also has the disk hold what belongs to those runs. One thread for each
+ * lane, so that a new small run never waits for a large one.
  */
 final class Warmer {
     private static final Logger LOG = LoggerFactory.getLogger(Warmer.class);
@@ -34,85 +33,94 @@ final class Warmer {
     /** A generous guess at an entry with its share of the filter. */
     private static final int ENTRY_BYTES = 48;
 
-    private static final int RESULTS_AT_ONCE = 8;
-    private static final Duration LIST_RESULTS_EVERY = Duration.ofMillis(500);
+    /** A copy may have been evicted or found damaged, or room may have come free. */
+    private static final Duration LOOK_AGAIN_EVERY = Duration.ofSeconds(30);
 
     private final TableLog table;
     private final Storage storage;
-    private final Planner planner;
-    private final Set<RunId> warmRuns = new HashSet<>();
-    private final Map<RunId, Set<Integer>> warmTasks = new HashMap<>();
-    private long nextListingNanos;
+    private final ResultWarmer results;
+    private final Set<RunId> tried = ConcurrentHashMap.newKeySet();
+    private final Set<RunId> fetched = ConcurrentHashMap.newKeySet();
+
+    // The small lane's own.
+    private List<RunRef> held = List.of();
+    private long nextLookNanos;
 
     Warmer(TableLog table, Planner planner) {
         this.table = table;
         this.storage = table.storage();
-        this.planner = planner;
-        this.nextListingNanos = storage.platform().nanoTime();
+        this.results = new ResultWarmer(table, planner);
+        this.nextLookNanos = storage.platform().nanoTime() + LOOK_AGAIN_EVERY.toNanos();
     }
 
-    /** Does a little of what is due, each thing once. Returns whether there was anything. */
-    boolean runDue() {
+    /** Does a little of what is due. Returns whether there was anything. */
+    boolean runDue(Lane lane) {
         TableState state = table.head().peek();
-        // Fetching more than the disk can keep would only push out what is in use.
-        if (state.files().liveFiles() * ENTRY_BYTES > storage.resources().disk().capBytes() / 2) {
+        List<RunRef> runs = storedRuns(state);
+        if (lane == Lane.SMALL) {
+            takeStock(runs);
+        }
+        if (isTooLargeForThePageCache(state)) {
             return false;
         }
-        warmTasks.keySet().removeIf(id -> state.merge(id).isEmpty());
-        if (storage.store().isRemote() && storage.platform().nanoTime() - nextListingNanos >= 0) {
-            state.merges().forEach(merge -> warmResults(state, merge));
-            nextListingNanos = storage.platform().nanoTime() + LIST_RESULTS_EVERY.toNanos();
-        }
-        return warmSmallestRun(state);
-    }
-
-    private boolean warmSmallestRun(TableState state) {
-        List<LiveRun> runs = state.files().runs();
-        warmRuns.retainAll(runs.stream().map(LiveRun::id).collect(Collectors.toSet()));
+        boolean worked = lane == Lane.LARGE && storage.store().isRemote() && results.runDue(state);
         Optional<RunRef> cold = runs.stream()
-                .map(LiveRun::ref)
-                .filter(run -> !run.isInline() && !warmRuns.contains(run.id()))
+                .filter(run -> (run.rows() > Compactor.LARGE_ROWS) == (lane == Lane.LARGE) && !tried.contains(run.id()))
                 .min(Comparator.comparingInt(RunRef::rows));
-        cold.ifPresent(run -> {
-            warmRuns.add(run.id());
-            try {
-                storage.runs().fetchEntries(run);
-            } catch (CorruptException e) {
-                // It may have been cleaned up by now. Whoever needs the object deals with its loss.
-                LOG.debug("Not fetching ahead: {}", e.detail());
-            }
-        });
-        return cold.isPresent();
+        cold.ifPresent(this::fetch);
+        return worked || cold.isPresent();
     }
 
-    /** A merge's results all become live at once, and most were handed in at other coordinators. */
-    private void warmResults(TableState state, Entry.MergeOpened merge) {
-        Set<Integer> warm = warmTasks.computeIfAbsent(merge.id(), id -> new HashSet<>());
-        MergeObjects objects = new MergeObjects(storage, merge.id());
-        if (warm.size() == merge.tasks()) {
-            return;
+    /** The rows, dead or alive, of the runs whose paths have yet to be fetched, or found no room. */
+    long coldRows(TableState state) {
+        return isTooLargeForThePageCache(state)
+                ? 0
+                : storedRuns(state).stream()
+                        .filter(run -> !fetched.contains(run.id()))
+                        .mapToLong(RunRef::rows)
+                        .sum();
+    }
+
+    static void hold(Storage storage, String purpose, Collection<RunRef> runs) {
+        Set<String> owners = runs.stream().map(run -> run.id().toString()).collect(Collectors.toSet());
+        storage.resources().disk().hold(storage.store().location() + " " + purpose, owners);
+    }
+
+    private static List<RunRef> storedRuns(TableState state) {
+        return state.files().refs().stream().filter(run -> !run.isInline()).toList();
+    }
+
+    /** Its size is not known, so the cap stands in for that of the machine. */
+    private boolean isTooLargeForThePageCache(TableState state) {
+        LocalDisk disk = storage.resources().disk();
+        return !storage.store().isRemote() && state.files().liveFiles() * ENTRY_BYTES > disk.capBytes() / 2;
+    }
+
+    private void takeStock(List<RunRef> runs) {
+        if (!runs.equals(held)) {
+            hold(storage, "live", runs);
+            held = runs;
+            Set<RunId> live = runs.stream().map(RunRef::id).collect(Collectors.toSet());
+            tried.retainAll(live);
+            fetched.retainAll(live);
         }
-        List<Integer> tasks = objects.finishedTasks(merge.tasks()).stream()
-                .filter(task -> !warm.contains(task))
-                .toList();
-        for (int from = 0; from < tasks.size(); from += RESULTS_AT_ONCE) {
-            List<Integer> some = tasks.subList(from, Math.min(tasks.size(), from + RESULTS_AT_ONCE));
-            warm.addAll(some);
-            fetchResults(state, objects, some).forEach(result -> Indexing.ahead(storage, planner, state, result));
+        if (storage.store().isRemote() && storage.platform().nanoTime() - nextLookNanos >= 0) {
+            tried.clear();
+            nextLookNanos = storage.platform().nanoTime() + LOOK_AGAIN_EVERY.toNanos();
         }
     }
 
-    private List<Change> fetchResults(TableState state, MergeObjects objects, List<Integer> tasks) {
-        Change[] results = new Change[tasks.size()];
-        storage.resources().cores().forEachBlocking(tasks.size(), i -> {
-            Change result = objects.result(tasks.get(i));
-            result.adds().forEach(storage.runs()::fetchEntries);
-            // Only the commit reads these.
-            if (table.head().leads(state)) {
-                result.removes().forEach(storage.runs()::fetchEntries);
+    private void fetch(RunRef run) {
+        tried.add(run.id());
+        try {
+            if (storage.runs().fetchEntries(run)) {
+                fetched.add(run.id());
+            } else {
+                fetched.remove(run.id());
             }
-            results[i] = result;
-        });
-        return List.of(results);
+        } catch (CorruptException e) {
+            // It may have been cleaned up by now. Whoever needs the object deals with its loss.
+            LOG.debug("Not fetching ahead: {}", e.detail());
+        }
     }
 }

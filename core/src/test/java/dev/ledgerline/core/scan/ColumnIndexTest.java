@@ -325,7 +325,7 @@ class ColumnIndexTest {
 
     private Path indexFile() throws IOException {
         try (Stream<Path> files = Files.walk(localDir)) {
-            return files.filter(file -> file.getFileName().toString().contains("index"))
+            return files.filter(file -> file.getFileName().toString().contains("+index"))
                     .findAny()
                     .orElseThrow();
         }

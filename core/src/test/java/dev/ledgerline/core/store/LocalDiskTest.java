@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,8 +59,8 @@ class LocalDiskTest {
         cached.forEach(file -> file.append(ByteBuffer.allocate(8192)));
         long diskBytes = disk.cacheBytes();
 
-        disk.space().relieve(() -> diskBytes - disk.cacheBytes());
-        disk.space().relieve(() -> diskBytes - disk.cacheBytes());
+        disk.space().relieve(LocalFolder.SCRATCH, () -> diskBytes - disk.cacheBytes());
+        disk.space().relieve(LocalFolder.SCRATCH, () -> diskBytes - disk.cacheBytes());
 
         assertThat(cached).filteredOn(CacheFile::isGone).containsExactly(cached.get(0), cached.get(1));
     }
@@ -143,6 +144,76 @@ class LocalDiskTest {
     }
 
     @Test
+    void heldFilesOutlastNewerOnesUntilTheyAreReleased() {
+        disk.hold("table", Set.of("live"));
+        CacheFile live = owned("live", 800_000);
+        CacheFile heldLater = owned("new", 50_000);
+        disk.hold("table", Set.of("live", "new"));
+        disk.hold("merge", Set.of("new"));
+
+        churn();
+        assertThat(List.of(live, heldLater)).noneMatch(CacheFile::isGone);
+        assertThat(disk.canHold(100_000)).isTrue();
+        assertThat(disk.canHold(160_000)).isFalse();
+
+        disk.hold("table", Set.of());
+        churn();
+        assertThat(live.isGone()).isTrue();
+        assertThat(heldLater.isGone()).isFalse();
+    }
+
+    @Test
+    void heldFilesLeaveSomeRoomForOthers() {
+        disk.hold("table", Set.of("live"));
+        for (int i = 0; i < 300; i++) {
+            owned("live", 4096);
+        }
+        List<CacheFile> passing =
+                Stream.generate(() -> owned("", 4096)).limit(6).toList();
+
+        assertThat(passing).noneMatch(CacheFile::isGone);
+    }
+
+    @Test
+    void aFileSystemThatFillsLosesOnlySpareFiles() {
+        disk.hold("table", Set.of("live"));
+        CacheFile live = owned("live", 1000);
+        CacheFile dead = owned("dead", 1000);
+
+        disk.space().evictSpare(LocalFolder.PATHS, CAP_BYTES);
+
+        assertThat(Stream.of(live, dead).filter(CacheFile::isGone)).containsExactly(dead);
+    }
+
+    @Test
+    void aFolderMayBeALinkToAnotherPlace(@TempDir Path elsewhere) throws IOException {
+        disk.close();
+        Files.createDirectories(elsewhere.resolve("lost+found/inside"));
+        Files.delete(directory.resolve("ledgerline-indexes"));
+        Files.createSymbolicLink(directory.resolve("ledgerline-indexes"), elsewhere);
+        open();
+        keep("index-1", "abc");
+
+        disk.close();
+        open();
+
+        assertThat(disk.findCacheFile("index-1")).isNotNull();
+        assertThat(elsewhere.toFile().list()).hasSize(2);
+    }
+
+    private CacheFile owned(String owner, int bytes) {
+        CacheFile file = disk.newCacheFile(LocalFolder.PATHS, owner);
+        file.append(ByteBuffer.allocate(bytes));
+        return file;
+    }
+
+    private void churn() {
+        for (int i = 0; i < 100; i++) {
+            assertThat(disk.newCacheFile().append(ByteBuffer.allocate(30_000))).isZero();
+        }
+    }
+
+    @Test
     void aRestartWipesSpillsAndFindsKeptFiles() throws IOException {
         Path foreign = Files.writeString(directory.resolve("notes.txt"), "not ours");
         disk.newSpill().create("a", text("left by a crash"));
@@ -177,7 +248,7 @@ class LocalDiskTest {
     }
 
     private void keep(String key, String content) {
-        CacheFile file = disk.newCacheFile();
+        CacheFile file = disk.newCacheFile(LocalFolder.INDEXES, "run");
         file.append(text(content));
         assertThat(file.keepAs(key)).isTrue();
     }
@@ -205,8 +276,9 @@ class LocalDiskTest {
     }
 
     private List<Path> files() throws IOException {
-        try (Stream<Path> paths = Files.list(directory.resolve("ledgerline-files"))) {
-            return paths.toList();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.filter(path -> directory.relativize(path).getNameCount() > 1)
+                    .toList();
         }
     }
 

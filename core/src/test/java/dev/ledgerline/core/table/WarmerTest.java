@@ -10,6 +10,7 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.TestResources;
+import dev.ledgerline.core.upkeep.Compactor.Lane;
 import java.io.ByteArrayInputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -17,9 +18,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WarmerTest {
@@ -41,11 +42,12 @@ class WarmerTest {
         try (TestResources resources = TestResources.create(HEAP_BYTES, 1 << 30);
                 Ledger ledger = ledgerOfOneLargeRun(resources)) {
             read.clear();
-            while (ledger.warm()) {
+            assertThat(ledger.status().get(0).coldRows()).isEqualTo(FILES);
+            while (ledger.warm(Lane.SMALL)) {
                 assertThat(fetched).isNotEmpty();
             }
-            // A remote store keeps what is read from it too, such as the footers that say what to fetch.
-            List<Stretch> warm = Stream.concat(fetched.stream(), read.stream()).toList();
+            assertThat(ledger.status().get(0).coldRows()).isZero();
+            List<Stretch> warm = List.copyOf(fetched);
             fetched.clear();
             read.clear();
 
@@ -55,7 +57,7 @@ class WarmerTest {
                     .isEqualTo(FILES);
 
             assertThat(read).isNotEmpty().allMatch(each -> warm.stream().anyMatch(stretch -> stretch.covers(each)));
-            assertThat(ledger.warm()).isFalse();
+            assertThat(ledger.warm(Lane.SMALL)).isFalse();
             assertThat(fetched).isEmpty();
         }
     }
@@ -64,7 +66,7 @@ class WarmerTest {
     void nothingIsFetchedThatTheLocalDiskCouldNotKeep() {
         try (TestResources resources = TestResources.create(HEAP_BYTES, 4 << 20);
                 Ledger ledger = ledgerOfOneLargeRun(resources)) {
-            assertThat(ledger.warm()).isFalse();
+            assertThat(ledger.warm(Lane.SMALL)).isFalse();
             assertThat(fetched).isEmpty();
         }
     }
@@ -85,11 +87,14 @@ class WarmerTest {
 
     private Store watchedStore() {
         InvocationHandler watcher = (proxy, method, arguments) -> {
-            boolean isFetch = method.getName().equals("fetch");
-            if (isFetch || (method.getName().equals("read") && arguments.length > 1)) {
+            if (method.getName().equals("keep")) {
+                for (Object each : (List<?>) ((Supplier<?>) arguments[2]).get()) {
+                    Store.Span span = (Store.Span) each;
+                    fetched.add(new Stretch((String) arguments[0], span.offset(), span.end()));
+                }
+            } else if (method.getName().equals("read") && arguments.length > 1) {
                 long from = (long) arguments[1];
-                long length = ((Number) arguments[arguments.length - 1]).longValue();
-                (isFetch ? fetched : read).add(new Stretch((String) arguments[0], from, from + length));
+                read.add(new Stretch((String) arguments[0], from, from + (int) arguments[4]));
             }
             return method.isDefault()
                     ? InvocationHandler.invokeDefault(proxy, method, arguments)

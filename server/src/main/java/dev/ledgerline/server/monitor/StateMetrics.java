@@ -50,6 +50,7 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
         return List.of(
                 gauge("spill_bytes", "Local disk held by sorts and merges.", only(disk.spillBytes())),
                 gauge("disk_cache_bytes", "Local disk held by caches, which give way.", only(disk.cacheBytes())),
+                gauge("disk_held_bytes", "Of those, paths and indexes of live runs.", only(disk.heldBytes())),
                 gauge(
                         "indexing",
                         "1 while column indexes are built.",
@@ -76,6 +77,10 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
                 gauge("table_live_files", "Live files.", tables.each(TableStatus::liveFiles)),
                 gauge("table_open_merges", "Open merges.", tables.each(TableStatus::openMerges)),
                 gauge("table_runs", "Runs that every plan and commit consults.", tables.each(TableStatus::runs)),
+                gauge(
+                        "table_cold_rows",
+                        "Rows whose paths have yet to be fetched.",
+                        tables.each(TableStatus::coldRows)),
                 gauge(
                         "checkpoint_lag_versions",
                         "Versions since the newest checkpoint.",

@@ -3,6 +3,7 @@ package dev.ledgerline.core.scan.index;
 import dev.ledgerline.core.scan.interval.FacetStreams;
 import dev.ledgerline.core.scan.interval.Stem;
 import dev.ledgerline.core.store.CacheFile;
+import dev.ledgerline.core.store.LocalFolder;
 import dev.ledgerline.core.store.Resources;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +48,8 @@ public final class Indexes {
         }
         IndexKey key = IndexKey.of(section, streams);
         Workspace.Batch batch = workspace.batchFor(section, streams, mostBytes);
-        CacheFile draft = resources.disk().newCacheFile();
-        CacheFile regrouped = resources.disk().newCacheFile();
+        CacheFile draft = newFile(key);
+        CacheFile regrouped = newFile(key);
         CacheFile kept = null;
         try {
             BatchWriter writer = new BatchWriter(key, draft, batch, betweenSlices);
@@ -68,6 +69,10 @@ public final class Indexes {
                 }
             }
         }
+    }
+
+    private CacheFile newFile(IndexKey key) {
+        return resources.disk().newCacheFile(LocalFolder.INDEXES, key.run().toString());
     }
 
     private @Nullable CacheFile keep(CacheFile file, IndexKey key) {

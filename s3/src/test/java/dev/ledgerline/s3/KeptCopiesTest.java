@@ -1,0 +1,172 @@
+package dev.ledgerline.s3;
+
+import static dev.ledgerline.core.store.StoreContract.randomBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Store.Span;
+import dev.ledgerline.core.store.Stores;
+import dev.ledgerline.core.store.Upload;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An object that is deleted behind the store's back shows which reads the copy answers. */
+class KeptCopiesTest {
+    private static final byte[] CONTENT = randomBytes(2_000_000);
+    private static final List<Span> SPANS =
+            List.of(new Span(10, 100_000), new Span(150_000, 7), new Span(1_900_000, 100_000));
+
+    @TempDir
+    Path directory;
+
+    private final String location = S3Server.shared().newLocation();
+    private final Store direct = Stores.open(location);
+    private Resources resources;
+    private Store store;
+
+    @BeforeEach
+    void start() {
+        resources = Resources.open(64 << 20, directory, 4 << 20);
+        store = Stores.open(location, resources);
+        direct.create("part", ByteBuffer.wrap(CONTENT));
+    }
+
+    @AfterEach
+    void stop() {
+        resources.close();
+    }
+
+    @Test
+    void aCopyTakesOnlyItsOwnBytesAndOutlivesTheProcess() {
+        assertThat(store.keep("part", "run", () -> SPANS)).isTrue();
+        assertThat(resources.disk().cacheBytes()).isLessThan(200_007 + 4096);
+        assertReads("part", new Span(100_000, 60_000));
+        restart();
+        direct.delete(List.of("part"));
+
+        assertThat(store.keep("part", "run", List::of)).isTrue();
+        SPANS.forEach(span -> assertReads("part", span));
+        assertReads("part", new Span(150_003, 2));
+        assertAsksS3(store, new Span(100_000, 60_000));
+        assertAsksS3(store, new Span(9, 5));
+        assertAsksS3(store.afresh(), SPANS.get(0));
+    }
+
+    @Test
+    void anUploadIsCopiedWithoutAskingS3() {
+        try (Upload upload = store.upload("own")) {
+            upload.write(ByteBuffer.wrap(CONTENT));
+            upload.finish();
+        }
+        direct.delete(List.of("own"));
+
+        store.keep("own", "run", () -> SPANS);
+        restart();
+
+        SPANS.forEach(span -> assertReads("own", span));
+    }
+
+    @Test
+    void aHeldCopyOutlastsWhatIsOnlyRead() {
+        resources.disk().hold("table", Set.of("run"));
+        store.keep("part", "run", () -> SPANS);
+        direct.delete(List.of("part"));
+
+        for (int other = 0; other < 4; other++) {
+            direct.create("other" + other, ByteBuffer.wrap(CONTENT));
+            assertReads("other" + other, new Span(0, CONTENT.length));
+        }
+
+        SPANS.forEach(span -> assertReads("part", span));
+    }
+
+    @Test
+    void noCopyIsMadeAtTheCostOfAHeldOne() {
+        resources.disk().hold("table", Set.of("run"));
+        List<Span> whole = List.of(new Span(0, CONTENT.length));
+        List<String> names = List.of("a", "b", "c");
+        names.forEach(name -> direct.create(name, ByteBuffer.wrap(CONTENT)));
+
+        assertThat(names.stream().map(name -> store.keep(name, "run", () -> whole)))
+                .containsExactly(true, true, false);
+    }
+
+    @Test
+    void aDistrustedCopyDoesNotComeBack() {
+        store.keep("part", "run", () -> SPANS);
+        restart();
+        store.distrust("part");
+        restart();
+        direct.delete(List.of("part"));
+
+        assertAsksS3(store, SPANS.get(0));
+    }
+
+    @Test
+    void anotherStoreDoesNotSeeTheCopy() {
+        store.keep("part", "run", () -> SPANS);
+        restart();
+
+        assertAsksS3(Stores.open(S3Server.shared().newLocation(), resources), SPANS.get(0));
+    }
+
+    @Test
+    void aCopyThatIsCutShortOrHasADamagedTableIsDropped() throws IOException {
+        for (int fromEnd = 1; fromEnd <= 32; fromEnd++) {
+            store.keep("part", "run", () -> SPANS);
+            Path file = copies().get(0);
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length - fromEnd] ^= 1;
+            Files.write(file, fromEnd % 3 == 0 ? Arrays.copyOf(bytes, bytes.length - fromEnd) : bytes);
+            restart();
+
+            assertReads("part", SPANS.get(1));
+            assertThat(copies()).isEmpty();
+        }
+    }
+
+    @Test
+    void aShortObjectLeavesNoCopy() throws IOException {
+        assertThatThrownBy(() -> store.keep("part", "run", () -> List.of(new Span(1_999_000, 2000))))
+                .isInstanceOf(CorruptException.class);
+
+        assertThat(resources.disk().cacheBytes()).isZero();
+    }
+
+    private List<Path> copies() throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve("ledgerline-paths"))) {
+            return files.toList();
+        }
+    }
+
+    private void restart() {
+        stop();
+        resources = Resources.open(64 << 20, directory, 4 << 20);
+        store = Stores.open(location, resources);
+    }
+
+    private void assertReads(String name, Span span) {
+        byte[] bytes = new byte[(int) span.length()];
+        store.read(name, span.offset(), bytes, 0, bytes.length);
+        assertThat(bytes).isEqualTo(Arrays.copyOfRange(CONTENT, (int) span.offset(), (int) span.end()));
+    }
+
+    private static void assertAsksS3(Store store, Span span) {
+        byte[] bytes = new byte[(int) span.length()];
+        assertThatThrownBy(() -> store.read("part", span.offset(), bytes, 0, bytes.length))
+                .isInstanceOf(CorruptException.class);
+    }
+}
