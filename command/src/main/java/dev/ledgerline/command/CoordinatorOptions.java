@@ -34,6 +34,10 @@ public final class CoordinatorOptions {
         return urls;
     }
 
+    public Duration retryFor() {
+        return retryFor;
+    }
+
     public ClientBuilder builder() {
         return LedgerlineClient.builder(urls)
                 .retryFor(retryFor)

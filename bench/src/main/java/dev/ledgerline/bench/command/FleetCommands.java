@@ -3,7 +3,9 @@ package dev.ledgerline.bench.command;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.bench.Lines;
 import dev.ledgerline.bench.history.History;
+import dev.ledgerline.bench.history.Recovery;
 import dev.ledgerline.bench.history.Report;
+import dev.ledgerline.bench.history.Window;
 import dev.ledgerline.bench.load.Baseline;
 import dev.ledgerline.bench.load.Fleet;
 import dev.ledgerline.bench.load.LoadGenerator;
@@ -106,19 +108,43 @@ final class FleetCommands {
                 description = "Where to write what this shard saw.")
         private Path history = Path.of("");
 
+        @Option(
+                names = "--after",
+                paramLabel = "HISTORY",
+                description = "Continue from the last run, given any one of its histories.")
+        private @Nullable Path after;
+
         @Mixin
         private LoadOptions load = new LoadOptions(LoadCommands.MAIN_JOB);
 
         @Override
         public Integer call() {
             Fleet mine = new Fleet(new Shard(shard, shards), analystShards, workerShards);
-            Lines.toFile(history, emptyForNow -> {}); // A path that cannot be written must not cost a whole run.
-            try (Session session = new Session(coordinators.urls(), table, load.settings())) {
-                Baseline.require(session.table());
+            if (after != null
+                    && after.toAbsolutePath()
+                            .normalize()
+                            .equals(history.toAbsolutePath().normalize())) {
+                throw LedgerlineException.badRequest(
+                        "The report needs both runs' histories. Give --history a new name.");
+            }
+            History.Header earlier = after == null ? null : History.read(after).header();
+            try (Session session =
+                    new Session(coordinators.urls(), table, load.settings(), earlier, coordinators.retryFor())) {
                 Instant start = startAt == null ? Instant.now().plusSeconds(1) : Instant.ofEpochSecond(startAt);
-                History seen = LoadGenerator.run(session, mine, start);
-                seen.writeTo(history);
-                new Report(seen).printFigures(out());
+                if (earlier == null) {
+                    Baseline.require(session.table());
+                } else if (start.isBefore(Instant.now())) {
+                    throw LedgerlineException.badRequest(
+                            "Start all shards before --start-at, so that they begin at one version.");
+                }
+                // A bad path must not cost a whole run, and a shard that is killed can still join the next.
+                Lines.toFile(history, emptyForNow -> {});
+                session.history().writeTo(history);
+                try {
+                    new Report(LoadGenerator.run(session, mine, start)).printFigures(out());
+                } finally {
+                    session.history().writeTo(history);
+                }
             }
             return 0;
         }
@@ -128,11 +154,28 @@ final class FleetCommands {
             name = "report",
             description = "Merge the histories of a run's shards, report on them, and check every answer.")
     static final class Summarize extends ReportingCommand {
-        @Parameters(paramLabel = "HISTORY", arity = "1..*", description = "One file from each shard.")
+        @Parameters(
+                paramLabel = "HISTORY",
+                arity = "1..*",
+                description = "One file from each shard, for this run and any that it continues.")
         private List<Path> histories = List.of();
 
         @Option(names = "--latency-csv", paramLabel = "FILE", description = "Where to write latency over time.")
         private @Nullable Path timeline;
+
+        @Option(
+                names = "--window",
+                paramLabel = "FROM-TO",
+                split = ",",
+                description = "Seconds to report apart, such as 60-140 (default: before, during and after the merges).")
+        private List<String> windows = List.of();
+
+        @Option(
+                names = "--fault-at",
+                paramLabel = "SECOND",
+                split = ",",
+                description = "Say how soon after each the targets were met again.")
+        private List<Double> faults = List.of();
 
         @Option(
                 names = "--clock-skew",
@@ -145,8 +188,13 @@ final class FleetCommands {
             if (clockSkewMillis < 0) {
                 throw LedgerlineException.badRequest("--clock-skew must not be negative.");
             }
-            Report report = new Report(History.read(histories));
+            List<Window> asked = windows.stream().map(Window::parse).toList();
+            History history = History.read(histories);
+            Report report = new Report(history);
             report.printFigures(out());
+            (asked.isEmpty() ? Window.aroundMerges(history) : asked)
+                    .forEach(window -> report.printWindow(window, out()));
+            faults.forEach(second -> new Recovery(history).print(Math.round(second * 1e6), out()));
             if (timeline != null) {
                 Lines.toFile(timeline, report::printTimeline);
             }

@@ -16,20 +16,26 @@ import org.jspecify.annotations.Nullable;
 public final class Checker {
     private Checker() {}
 
-    /** Describes each broken promise, and then each request that got no answer. */
+    /** Describes each broken promise, and then each request that got no answer. Of earlier runs, only the commits' versions are checked. */
     public static List<String> problems(History history) {
         Oracle oracle = new Oracle(history);
         List<String> problems = new ArrayList<>(versionProblems(history));
         problems.addAll(history.observations().parallelStream()
-                .filter(Observation::succeeded)
+                .filter(seen -> seen.succeeded() || seen.landed())
                 .map(observation -> problem(observation, oracle))
                 .filter(Objects::nonNull)
                 .toList());
         problems.addAll(mergePlanProblems(history, oracle));
         history.observations().stream()
-                .filter(seen -> !seen.succeeded())
-                .forEach(seen -> problems.add(describe(seen) + " failed: " + seen.failure()));
+                .filter(Observation::isUnanswered)
+                .forEach(seen -> problems.add(describeFailure(seen)));
         return problems;
+    }
+
+    private static String describeFailure(Observation seen) {
+        String repeat = seen.landed() ? ", and its repeat was told version " + seen.version() : "";
+        return String.format(
+                "%s failed after %.1f s%s: %s", describe(seen), seen.waitMicros() / 1e6, repeat, seen.failure());
     }
 
     /** A merge's tasks must add up to its plan. That is unknown if a lost load generator took some with it. */
@@ -51,13 +57,14 @@ public final class Checker {
     }
 
     private static List<String> versionProblems(History history) {
-        long[] versions = history.observations().stream()
-                .filter(observation -> observation.type().isWrite() && observation.succeeded())
+        long[] versions = history.runs().stream()
+                .flatMap(run -> run.observations().stream())
+                .filter(Observation::landed)
                 .mapToLong(Observation::version)
                 .sorted()
                 .toArray();
         List<String> problems = new ArrayList<>();
-        long previous = history.header().baseVersion();
+        long previous = history.runs().get(0).header().baseVersion();
         for (long version : versions) {
             if (version <= previous) {
                 problems.add("Version " + version + " was given to two commits.");

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstFileMicros from when it was due until its first bytes came
  * @param floor the newest version that this load generator had seen when it sent the request; for a plan at an older
  *     version, that version
+ * @param version -1 if there was no answer; but for a write that gave up, what its repeat after the load was told
  * @param refusals how often it was refused or lost, and sent again
  * @param failure why it ended without an answer
  */
@@ -41,5 +42,29 @@ public record Observation(
 
     public boolean succeeded() {
         return failure == null;
+    }
+
+    boolean isUnanswered() {
+        return !succeeded() && !type.isStoreProbe();
+    }
+
+    /** Whether this is a write whose version is known, from its own answer or from its repeat's. */
+    public boolean landed() {
+        return type.isWrite() && version >= 0;
+    }
+
+    public Observation settledAt(long repeatsVersion) {
+        return new Observation(
+                type,
+                number,
+                query,
+                dueMicros,
+                waitMicros,
+                firstFileMicros,
+                floor,
+                repeatsVersion,
+                answer,
+                refusals,
+                failure);
     }
 }

@@ -7,10 +7,9 @@ import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.bench.model.Shipments;
 import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.model.Windows;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
@@ -28,25 +27,40 @@ public final class Oracle {
     /** Each is a position above the number of the commit that removed it. Sorted. */
     private final long[] removals;
 
-    private final Map<Query, Long> versionOfMerge = new HashMap<>();
+    private final List<Merge> merges = new ArrayList<>();
+
+    private record Merge(Query query, long version) {}
 
     public Oracle(History history) {
         table = new Shipments(history.header().table());
         windows = new Windows(table.spec());
-        workload = new Workload(table, history.header().load());
-        List<Observation> commits = history.answered(RequestClass.COMMIT);
-        long lastCommit = commits.stream().mapToLong(Observation::number).max().orElse(-1);
+        workload = new Workload(table, history.header());
+        long lastCommit = history.runs().stream()
+                .flatMap(run -> landed(run, RequestClass.COMMIT).stream())
+                .mapToLong(Observation::number)
+                .max()
+                .orElse(-1);
         versionOfCommit = new long[Math.toIntExact(lastCommit + 1)];
         Arrays.fill(versionOfCommit, NEVER);
-        commits.forEach(commit -> versionOfCommit[(int) commit.number()] = commit.version());
-        removals = commits.parallelStream()
-                .mapToLong(Observation::number)
-                .flatMap(commit -> workload.removed(commit).map(position -> (position << COMMIT_BITS) | commit))
-                .sorted()
-                .toArray();
-        for (Observation merge : history.answered(RequestClass.MERGE_COMMIT)) {
-            versionOfMerge.put(workload.merges().get((int) merge.number()), merge.version());
+        LongStream removed = LongStream.empty();
+        for (History run : history.runs()) {
+            Workload its = new Workload(table, run.header());
+            List<Observation> commits = landed(run, RequestClass.COMMIT);
+            commits.forEach(commit -> versionOfCommit[(int) commit.number()] = commit.version());
+            removed = LongStream.concat(
+                    removed,
+                    commits.parallelStream().mapToLong(Observation::number).flatMap(commit -> its.removed(commit)
+                            .map(position -> (position << COMMIT_BITS) | commit)));
+            landed(run, RequestClass.MERGE_COMMIT)
+                    .forEach(merge -> merges.add(new Merge(its.merges().get((int) merge.number()), merge.version())));
         }
+        removals = removed.sorted().toArray();
+    }
+
+    private static List<Observation> landed(History run, RequestClass type) {
+        return run.observations().stream()
+                .filter(seen -> seen.type() == type && seen.landed())
+                .toList();
     }
 
     /** For a table that has had these commits, which only add, in order and nothing else. */
@@ -66,13 +80,13 @@ public final class Oracle {
     public Fingerprint answer(Query query, long version) {
         Fingerprint.Builder files = new Fingerprint.Builder();
         FileEntry entry = new FileEntry(table);
-        List<Query> merged = workload.merges().stream()
-                .filter(merge -> versionOfMerge.getOrDefault(merge, NEVER) <= version)
+        List<Query> merged = merges.stream()
+                .filter(merge -> merge.version() <= version)
+                .map(Merge::query)
                 .toList();
         query.forEachMatch(table, workload.firstAdded(versionOfCommit.length), position -> {
             if (isLive(position, version)) {
-                files.add(
-                        table, anyMatches(merged, entry.moveTo(position)) ? FileNumbers.rewritten(position) : position);
+                files.add(table, rewrittenBy(merged, position, entry.moveTo(position)));
             }
         });
         return files.build();
@@ -99,12 +113,14 @@ public final class Oracle {
         return versionOfCommit[(int) (removals[index] & ((1 << COMMIT_BITS) - 1))];
     }
 
-    private static boolean anyMatches(List<Query> merges, FileEntry entry) {
+    /** The file's number after each of these merges that planned it. */
+    private static long rewrittenBy(List<Query> merges, long position, FileEntry entry) {
+        long number = position;
         for (Query merge : merges) {
             if (merge.mayMatch(entry)) {
-                return true;
+                number = FileNumbers.rewritten(number);
             }
         }
-        return false;
+        return number;
     }
 }

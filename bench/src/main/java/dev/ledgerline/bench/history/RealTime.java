@@ -16,13 +16,13 @@ public final class RealTime {
      * Describes each answer that is older than one which anybody had, more than {@code clockSkew} before it was due.
      */
     public static List<String> problems(History history, Duration clockSkew) {
-        List<Observation> answered =
-                history.observations().stream().filter(Observation::succeeded).toList();
-        List<Observation> byEnd = answered.stream()
+        List<Observation> byEnd = history.observations().stream()
+                .filter(Observation::succeeded)
                 .sorted(Comparator.comparingLong(Observation::endMicros))
                 .toList();
-        List<Observation> byDue = answered.stream()
-                .filter(seen -> !seen.type().namesItsVersion())
+        List<Observation> byDue = history.observations().stream()
+                .filter(seen ->
+                        (seen.succeeded() || seen.landed()) && !seen.type().namesItsVersion())
                 .sorted(Comparator.comparingLong(Observation::dueMicros))
                 .toList();
         long skewMicros = clockSkew.toNanos() / 1_000;

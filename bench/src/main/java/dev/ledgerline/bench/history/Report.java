@@ -11,7 +11,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** The figures of a history. Requests that were due during the warm-up are checked, but not counted. */
 public final class Report {
@@ -23,10 +25,7 @@ public final class Report {
 
     public Report(History history) {
         this.history = history;
-        long warmUpMicros = history.header().load().warmUp().toMillis() * 1_000;
-        this.measured = byClass(history.observations().stream()
-                .filter(seen -> seen.dueMicros() >= warmUpMicros && seen.type() != RequestClass.FINAL_CHECK)
-                .toList());
+        this.measured = byClass(Window.measured(history).dueIn(history));
     }
 
     public void printFigures(PrintWriter out) {
@@ -38,15 +37,16 @@ public final class Report {
                     load.duration().toSeconds(),
                     load.warmUp().toSeconds());
         }
-        printClasses(out);
+        printClasses(measured, out);
         out.println();
         printHeadline(out);
         printLargePlans(out, RequestClass.LAST_HOUR);
         printLargePlans(out, RequestClass.WHOLE_DAY);
         if (!succeeded(RequestClass.COMMIT).isEmpty()) {
             print(out, "Commits acknowledged: %,.0f a second", commitsPerSecond());
-            printLongestPause(out);
         }
+        printLongestPauses(Window.measured(history), out);
+        Targets.of(history).printIfRemote(out);
         if (Double.isInfinite(load.smallPlanRate())) {
             printSmallPlanRate(out);
         }
@@ -62,6 +62,14 @@ public final class Report {
         }
     }
 
+    /** The waits of the requests that were due in the window. */
+    public void printWindow(Window window, PrintWriter out) {
+        out.println();
+        print(out, "%s", window);
+        printClasses(byClass(window.dueIn(history)), out);
+        printLongestPauses(window, out);
+    }
+
     /** Checks every answer, prints the verdict, and returns whether all is well. */
     public boolean printVerdict(PrintWriter out) {
         return printVerdict(out, Checker.problems(history));
@@ -75,16 +83,19 @@ public final class Report {
     }
 
     private boolean printVerdict(PrintWriter out, List<String> problems) {
+        long requests = history.observations().stream()
+                .filter(seen -> !seen.type().isStoreProbe())
+                .count();
         if (problems.isEmpty()) {
-            print(out, "All %,d answers are right.", history.observations().size());
+            print(out, "All %,d answers are right.", requests);
         } else {
             long unanswered = history.observations().stream()
-                    .filter(seen -> !seen.succeeded())
+                    .filter(Observation::isUnanswered)
                     .count();
             print(
                     out,
                     "FAILED: of %,d requests, %,d got no answer; %,d other problems.",
-                    history.observations().size(),
+                    requests,
                     unanswered,
                     problems.size() - unanswered);
             problems.stream().limit(PROBLEMS_SHOWN).forEach(problem -> out.println("  " + problem));
@@ -113,7 +124,7 @@ public final class Report {
                 }));
     }
 
-    private void printClasses(PrintWriter out) {
+    private static void printClasses(Map<RequestClass, List<Observation>> classes, PrintWriter out) {
         print(
                 out,
                 "%-16s %9s %9s %9s %9s %9s %11s",
@@ -124,7 +135,7 @@ public final class Report {
                 "max ms",
                 "refusals",
                 "most files");
-        measured.forEach((type, seen) -> {
+        classes.forEach((type, seen) -> {
             Latencies waits = Latencies.ofWaits(seen);
             print(
                     out,
@@ -160,18 +171,30 @@ public final class Report {
                         print(out, "Small plans, worst class (%s), p99: %.1f ms", worst.getKey(), worst.getValue()));
     }
 
-    /** Under a steady load, this is the outage that a takeover causes. */
-    private void printLongestPause(PrintWriter out) {
-        long[] ends = succeeded(RequestClass.COMMIT).stream()
-                .mapToLong(Observation::endMicros)
+    /** Under a steady load, these are the outages that a fault causes. */
+    private void printLongestPauses(Window window, PrintWriter out) {
+        printLongestPause("acknowledgements", type -> type == RequestClass.COMMIT, window, out);
+        printLongestPause("answers to small plans", RequestClass::isSmallPlan, window, out);
+    }
+
+    /** A pause counts in full if it touches the window. If answers stop for good, it lasts until all have given up. */
+    private void printLongestPause(String name, Predicate<RequestClass> types, Window window, PrintWriter out) {
+        List<Observation> requests = history.observations().stream()
+                .filter(seen -> types.test(seen.type()))
+                .toList();
+        long[] ends = LongStream.concat(
+                        requests.stream().filter(Observation::succeeded).mapToLong(Observation::endMicros),
+                        requests.stream().mapToLong(Observation::endMicros).max().stream())
                 .sorted()
                 .toArray();
         IntStream.range(1, ends.length)
+                .filter(next -> ends[next] > window.fromMicros() && ends[next - 1] < window.toMicros())
                 .boxed()
                 .max(Comparator.comparingLong(next -> ends[next] - ends[next - 1]))
                 .ifPresent(next -> print(
                         out,
-                        "Longest pause between acknowledgements: %.2f s, from second %.1f",
+                        "Longest pause between %s: %.2f s, from second %.1f",
+                        name,
                         (ends[next] - ends[next - 1]) / 1e6,
                         ends[next - 1] / 1e6));
     }

@@ -17,10 +17,17 @@ public enum RequestClass {
     MERGE_TASK,
     MERGE_COMMIT,
     /** After the load, what the writers appended and the merges rewrote. */
-    FINAL_CHECK;
+    FINAL_CHECK,
+    /** A small request straight to the store, which times its round trip. It has no version. */
+    STORE_GET,
+    STORE_PUT;
 
     public boolean isSmallPlan() {
         return compareTo(DAY_AND_COLUMN) <= 0;
+    }
+
+    public boolean isStoreProbe() {
+        return this == STORE_GET || this == STORE_PUT;
     }
 
     boolean isWrite() {
@@ -28,7 +35,7 @@ public enum RequestClass {
     }
 
     boolean namesItsVersion() {
-        return this == OLDER_VERSION || this == MERGE_TASK;
+        return this == OLDER_VERSION || this == MERGE_TASK || isStoreProbe();
     }
 
     /** Whether a request for the newest version may get {@code version} once {@code known} has been seen. */

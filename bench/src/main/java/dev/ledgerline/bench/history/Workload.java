@@ -9,6 +9,7 @@ import dev.ledgerline.bench.model.Shipments;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What each commit of the load holds, as a function of its number, so that writers on many machines never collide and
@@ -17,26 +18,38 @@ import java.util.stream.LongStream;
  * <p>Three files are removed for every four added. Of each hundred commits, all remove a few scattered files, and one
  * also removes a batch that arrived together. The table's live files are cut into chunks for this: even chunks go as
  * batches, and odd ones file by file.
+ *
+ * <p>A run that continues another goes on with the next commits, and merges the next days.
  */
 public final class Workload {
     private static final int COMMITS_PER_BATCH = 100;
 
     private final Shipments table;
     private final LoadSettings settings;
+    private final long firstCommit;
     private final List<Query> merges;
+    /** Those of the earlier runs too. */
+    private final List<Query> allMerges;
+
     private final int scatteredPerCommit;
     private final int chunkFiles;
     private final long chunkPairs;
     private final Permutation batchOrder;
     private final Permutation scatteredOrder;
 
-    public Workload(Shipments table, LoadSettings settings) {
+    public Workload(Shipments table, History.Header run) {
         this.table = table;
-        this.settings = settings;
+        this.settings = run.load();
+        Workload earlier = run.earlier() == null ? null : new Workload(table, run.earlier());
+        this.firstCommit = earlier == null ? 0 : earlier.endCommit();
+        List<Query> merged = earlier == null ? List.of() : earlier.allMerges;
+        long mergeFiles = settings.mergeFilesIn(table.spec());
         Queries queries = new Queries(table);
         this.merges = IntStream.range(0, settings.merges())
-                .mapToObj(index -> queries.merge(index, settings.mergeFilesIn(table.spec())))
+                .mapToObj(index -> queries.merge(
+                        (merged.size() + index) % Math.max(1, queries.mergesThatFit(mergeFiles)), mergeFiles))
                 .toList();
+        this.allMerges = Stream.concat(merged.stream(), merges.stream()).toList();
         this.scatteredPerCommit = settings.filesPerCommit() * 3 / 10;
         int removedPerBatchPeriod = settings.filesPerCommit() * COMMITS_PER_BATCH * 3 / 4;
         this.chunkFiles = removedPerBatchPeriod - scatteredPerCommit * COMMITS_PER_BATCH;
@@ -44,6 +57,16 @@ public final class Workload {
         this.batchOrder = new Permutation(chunkPairs, Hashes.of(table.spec().seed(), 20));
         this.scatteredOrder =
                 new Permutation(chunkPairs * chunkFiles, Hashes.of(table.spec().seed(), 21));
+    }
+
+    public long firstCommit() {
+        return firstCommit;
+    }
+
+    /** Each writer commits once in each period, so the last period may leave some numbers below this unused. */
+    private long endCommit() {
+        double periods = settings.total().toMillis() / 1e3 * settings.commitRate() / settings.writers();
+        return firstCommit + (long) Math.ceil(periods) * settings.writers();
     }
 
     public List<Query> merges() {
@@ -76,7 +99,7 @@ public final class Workload {
         FileEntry entry = new FileEntry(table);
         return LongStream.concat(scatteredRanks(commit), batchRanks(commit))
                 .map(table::livePosition)
-                .filter(position -> merges.stream().noneMatch(merge -> merge.mayMatch(entry.moveTo(position))));
+                .filter(position -> allMerges.stream().noneMatch(merge -> merge.mayMatch(entry.moveTo(position))));
     }
 
     private LongStream scatteredRanks(long commit) {
@@ -99,6 +122,6 @@ public final class Workload {
     private LongStream ownEarlierFiles(long commit) {
         return IntStream.range(0, settings.filesPerCommit())
                 .mapToLong(file -> firstAdded(commit - (1 + 3L * file) * settings.writers()) + file)
-                .filter(position -> position >= table.spec().rows());
+                .filter(position -> position >= firstAdded(firstCommit));
     }
 }

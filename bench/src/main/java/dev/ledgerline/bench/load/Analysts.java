@@ -44,8 +44,8 @@ final class Analysts {
     }
 
     List<Runnable> jobs() {
-        SplittableRandom seeds =
-                new SplittableRandom(Hashes.of(session.model().spec().seed(), shard.index()));
+        SplittableRandom seeds = new SplittableRandom(
+                Hashes.of(session.model().spec().seed() + session.workload().firstCommit(), shard.index()));
         return List.of(
                 Double.isInfinite(settings.smallPlanRate())
                         ? withoutPause(seeds.split())

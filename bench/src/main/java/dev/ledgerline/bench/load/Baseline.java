@@ -27,7 +27,7 @@ public final class Baseline {
         if (!holds(table, table.describe())) {
             throw LedgerlineException.badRequest(
                     "The table " + table.name()
-                            + " has changed since `synth` wrote it. Run `bench reset`, and start all shards before --start-at.");
+                            + " has changed since `synth` wrote it. Give --after, or run `bench rewind` or `bench reset`; and start all shards before --start-at.");
         }
     }
 

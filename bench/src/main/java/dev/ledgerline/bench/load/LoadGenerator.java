@@ -5,7 +5,7 @@ import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.history.History;
 import dev.ledgerline.bench.history.LoadSettings;
 import dev.ledgerline.bench.history.RequestClass;
-import dev.ledgerline.bench.model.Arrivals;
+import dev.ledgerline.bench.history.Workload;
 import dev.ledgerline.bench.model.Queries;
 import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.client.PlanFormat;
@@ -32,17 +32,24 @@ public final class LoadGenerator {
                     && !settings.upload()
                     && (fleet.leads() || fleet.amongWorkers().isPresent());
             MergeWorker worker = new MergeWorker(session, writesRuns ? runs(session, resources) : null);
+            StoreProbe probe =
+                    fleet.leads() && !settings.upload() && session.location().contains("://")
+                            ? new StoreProbe(session, Stores.open(session.location()))
+                            : null;
             session.startAt(start);
             Stream.of(
                             fleet.amongWriters().map(new Writers(session)::jobs).orElse(List.of()),
                             fleet.amongAnalysts()
                                     .map(shard -> new Analysts(session, shard, threads).jobs())
                                     .orElse(List.of()),
-                            new Merges(session, fleet, worker).jobs())
+                            new Merges(session, fleet, worker).jobs(),
+                            probe == null ? List.<Runnable>of() : List.<Runnable>of(probe))
                     .flatMap(List::stream)
                     .map(threads::run)
                     .toList()
                     .forEach(Threads::await);
+        } finally {
+            session.settle();
         }
         if (fleet.leads()) {
             readBack(session);
@@ -50,23 +57,18 @@ public final class LoadGenerator {
         return session.history();
     }
 
-    /**
-     * Plans the days that appends can reach and all that the merges rewrote, so that every add is seen at least once.
-     */
+    /** Plans the times that appends can have and all that the merges rewrote, so that every add is seen at least once. */
     public static void readBack(Session session) {
-        long firstDay = Arrivals.FIRST_DAY + Queries.SETTLED_DAYS;
-        long lastDay = session.model().arrivals().arrivalMillis(session.newestPosition()) / Arrivals.DAY_MILLIS;
-        Stream<Query> appended =
-                session.newestPosition() > session.model().spec().rows()
-                        ? Stream.of(Query.ALL.onDays(firstDay, lastDay))
-                        : Stream.empty();
-        Stream.concat(appended, session.workload().merges().stream())
+        Workload workload = session.workload();
+        List<Query> appended = new Queries(session.model())
+                .holding(workload.firstAdded(workload.firstCommit()), session.newestPosition());
+        Stream.concat(appended.stream(), workload.merges().stream())
                 .forEach(query ->
                         session.plan(RequestClass.FINAL_CHECK, query, PlanFormat.JSON_LINES, session.nowMicros()));
     }
 
     private static Runs runs(Session session, Resources resources) {
-        return new Runs(Stores.open(session.table().describe().location()).under(Storage.FOLDER), resources);
+        return new Runs(Stores.open(session.location()).under(Storage.FOLDER), resources);
     }
 
     private static void requireMergesFit(Session session) {

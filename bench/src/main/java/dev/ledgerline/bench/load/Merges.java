@@ -58,13 +58,10 @@ final class Merges {
             if (fleet.leads()) {
                 MergeClient client = session.table().merge(merge.id());
                 carryOut(index, merge, fleet.equals(Fleet.ALONE) ? new int[0] : lostTasks(client));
-                session.record(
-                        RequestClass.MERGE_COMMIT,
-                        index,
-                        null,
-                        session.nowMicros(),
-                        session.newestVersion(),
-                        () -> Answer.now(client.commit(), null));
+                session.write(
+                        RequestClass.MERGE_COMMIT, index, session.nowMicros(), session.table(), table -> table.merge(
+                                        merge.id())
+                                .commit());
             }
         });
     }

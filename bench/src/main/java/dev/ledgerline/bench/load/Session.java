@@ -2,6 +2,7 @@ package dev.ledgerline.bench.load;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.TableInfo;
@@ -25,13 +26,16 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,30 +49,49 @@ public final class Session implements AutoCloseable {
     /** The client retries on the caller's thread. */
     private static final ThreadLocal<int[]> RETRIES = ThreadLocal.withInitial(() -> new int[1]);
 
+    private static final Duration RETRY_FOR = Duration.ofSeconds(60);
+    private static final Duration SETTLE_FOR = Duration.ofMinutes(3);
+
     private final String coordinators;
+    private final Duration retryFor;
+    private final String location;
     private final LedgerlineClient client;
     private final TableClient table;
     private final History.Header header;
     private final Shipments model;
     private final Workload workload;
     private final Queue<Observation> observations = new ConcurrentLinkedQueue<>();
+    private final Map<Observation, ToLongFunction<TableClient>> gaveUp = new ConcurrentHashMap<>();
     private final AtomicLong newestVersion = new AtomicLong();
-    private final AtomicLong newestCommit = new AtomicLong(-1);
+    private final AtomicLong newestCommit = new AtomicLong();
     private final Duration retention;
     private final NavigableMap<Long, Long> versionBySecond = new ConcurrentSkipListMap<>();
     private volatile long startNanos = System.nanoTime();
 
     /** The table must hold just the files that {@code synth} left; see {@link Baseline}. */
     public Session(String coordinators, String tableName, LoadSettings settings) {
+        this(coordinators, tableName, settings, null, RETRY_FOR);
+    }
+
+    /** @param earlier the run that last changed the table, if this one continues it */
+    public Session(
+            String coordinators,
+            String tableName,
+            LoadSettings settings,
+            History.@Nullable Header earlier,
+            Duration retryFor) {
+        this.retryFor = retryFor;
         this.coordinators = coordinators;
         this.client = connect();
         this.table = client.table(tableName);
         try {
             TableInfo info = table.describe();
             TableSpec spec = TableSpec.of(info.definition());
-            this.header = new History.Header(spec, settings, info.version());
+            this.header = new History.Header(spec, settings, info.version(), earlier);
             this.model = new Shipments(spec);
-            this.workload = new Workload(model, settings);
+            this.workload = new Workload(model, header);
+            this.location = info.location();
+            newestCommit.set(workload.firstCommit() - 1);
             this.retention = info.definition().retention();
             newestVersion.set(info.version());
         } catch (RuntimeException e) {
@@ -80,6 +103,7 @@ public final class Session implements AutoCloseable {
     /** A client with connections of its own. The caller closes it. */
     LedgerlineClient connect() {
         return LedgerlineClient.builder(coordinators)
+                .retryFor(retryFor)
                 .onSetback(cause -> RETRIES.get()[0]++)
                 .connect();
     }
@@ -90,6 +114,11 @@ public final class Session implements AutoCloseable {
 
     public Shipments model() {
         return model;
+    }
+
+    /** The table's folder in the store. */
+    String location() {
+        return location;
     }
 
     Workload workload() {
@@ -114,9 +143,10 @@ public final class Session implements AutoCloseable {
         return then == null ? newestVersion() : then.getValue();
     }
 
-    /** The position after the newest file that this session has committed. */
+    /** The position after the newest file that this session has committed or, going by versions, others have. */
     public long newestPosition() {
-        return workload.firstAdded(newestCommit.get() + 1);
+        long versions = settings().commitRate() == 0 ? 0 : newestVersion() - header.baseVersion();
+        return workload.firstAdded(Math.max(newestCommit.get() + 1, workload.firstCommit() + versions));
     }
 
     /** Sets the moment from which requests are timed. */
@@ -159,15 +189,44 @@ public final class Session implements AutoCloseable {
     }
 
     public Observation commit(TableClient writer, long commit, Actions actions, long dueMicros) {
-        Observation outcome = record(
-                RequestClass.COMMIT,
-                commit,
-                null,
-                dueMicros,
-                newestVersion(),
-                () -> Answer.now(writer.commit(actions, CommitOptions.NONE), null));
+        CommitOptions keyed = CommitOptions.NONE.withIdempotencyKey("bench-" + header.baseVersion() + "-" + commit);
+        Observation outcome = write(RequestClass.COMMIT, commit, dueMicros, writer, to -> to.commit(actions, keyed));
         newestCommit.accumulateAndGet(commit, Math::max);
         return outcome;
+    }
+
+    /** Records a request that takes a version, and that answers with the same one if it is repeated. */
+    Observation write(
+            RequestClass type, long number, long dueMicros, TableClient writer, ToLongFunction<TableClient> request) {
+        Observation outcome = record(
+                type, number, null, dueMicros, newestVersion(), () -> Answer.now(request.applyAsLong(writer), null));
+        if (!outcome.succeeded()) {
+            gaveUp.put(outcome, request);
+        }
+        return outcome;
+    }
+
+    /** Repeats each write that gave up, to learn the version that it has or now gets. It still counts as failed. */
+    void settle() {
+        if (gaveUp.isEmpty()) {
+            return;
+        }
+        Map<Observation, Long> versions = new HashMap<>();
+        try (LedgerlineClient patient =
+                LedgerlineClient.builder(coordinators).retryFor(SETTLE_FOR).connect()) {
+            for (var write : gaveUp.entrySet()) {
+                try {
+                    versions.put(write.getKey(), write.getValue().applyAsLong(patient.table(table.name())));
+                } catch (LedgerlineException e) {
+                    if (e.code() == ErrorCode.BUSY || e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                        break; // The cluster is gone, and the history is worth more than further waiting.
+                    }
+                }
+            }
+        }
+        gaveUp.clear();
+        observations.removeIf(versions::containsKey);
+        versions.forEach((write, version) -> observations.add(write.settledAt(version)));
     }
 
     /** Sends a request and records its outcome, which may be a failure. See {@link Observation} for the parameters. */
@@ -199,6 +258,14 @@ public final class Session implements AutoCloseable {
                 failure);
         observations.add(outcome);
         return outcome;
+    }
+
+    /** Records how long the store took over a request, from now. */
+    void time(RequestClass type, Runnable request) {
+        record(type, 0, null, nowMicros(), 0, () -> {
+            request.run();
+            return Answer.now(0, null);
+        });
     }
 
     public History history() {

@@ -31,21 +31,22 @@ final class Writers {
         long endMicros = settings.total().toMillis() * 1_000;
         try (LedgerlineClient client = session.connect()) {
             TableClient table = client.table(session.table().name());
-            for (long commit = writer; dueMicros(commit) < endMicros; commit += settings.writers()) {
+            for (long turn = writer; dueMicros(turn) < endMicros; turn += settings.writers()) {
+                long commit = session.workload().firstCommit() + turn;
                 Actions actions = session.actions(commit);
-                long dueMicros = dueMicros(commit);
+                long dueMicros = dueMicros(turn);
                 session.sleepUntil(dueMicros);
                 session.commit(table, commit, actions, dueMicros);
             }
         }
     }
 
-    private long dueMicros(long commit) {
+    private long dueMicros(long turn) {
         if (Double.isInfinite(settings.commitRate())) {
             return Math.max(0, session.nowMicros());
         }
-        long period = commit / settings.writers();
-        double moment = Hashes.fraction(Hashes.of(session.model().spec().seed(), commit));
+        long period = turn / settings.writers();
+        double moment = Hashes.fraction(Hashes.of(session.model().spec().seed(), turn));
         return (long) ((period + moment) * settings.writers() / settings.commitRate() * 1e6);
     }
 }

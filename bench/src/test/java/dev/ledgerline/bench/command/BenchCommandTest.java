@@ -61,7 +61,7 @@ class BenchCommandTest {
         product.environment().putAll(S3Server.shared().environment());
         product.output("synth", "shipments", "--store", store, "--files", "20k", "--layout", "hashed");
 
-        assertThat(job("--store=" + store, "--in-place")).contains("Merge of", "answers are right");
+        assertThat(job("--store=" + store, "--in-place")).contains("Merge of", "Store round trip", "answers are right");
     }
 
     @Test

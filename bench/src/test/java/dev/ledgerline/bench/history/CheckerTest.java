@@ -24,7 +24,7 @@ class CheckerTest {
     private static final LoadSettings LOAD = LoadSettings.mainJob(Duration.ZERO, Duration.ZERO);
 
     private final Shipments table = new Shipments(SPEC);
-    private final Workload workload = new Workload(table, LOAD);
+    private final Workload workload = new Workload(table, new History.Header(SPEC, LOAD, 0));
     private final long base = new Windows(SPEC).lastVersion();
 
     @Test
@@ -77,6 +77,20 @@ class CheckerTest {
                 .singleElement()
                 .asString()
                 .contains("Nobody");
+    }
+
+    @Test
+    void aCommitThatGaveUpOwnsItsRepeatsVersionAndStillFailsTheRun() {
+        Observation gaveUp = new Observation(RequestClass.COMMIT, 7, null, 0, 60_000_000, 0, base, -1, null, 9, "lost");
+        Observation plan = plan(base, base + 2, filesAfter(7, 2));
+
+        assertThat(problems(gaveUp, commit(2, base + 2), plan)).hasSize(3);
+        assertThat(problems(gaveUp.settledAt(base + 1), commit(2, base + 2), plan))
+                .singleElement()
+                .asString()
+                .contains("failed after 60.0 s", "told version " + (base + 1));
+        assertThat(problems(gaveUp.settledAt(base + 3), commit(2, base + 2), plan))
+                .hasSize(3);
     }
 
     @Test

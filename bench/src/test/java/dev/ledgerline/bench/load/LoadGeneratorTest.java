@@ -36,6 +36,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -134,7 +136,9 @@ class LoadGeneratorTest {
         }));
 
         assertThat(Checker.problems(history)).isEmpty();
-        assertThat(history.observations()).extracting(Observation::type).contains(RequestClass.values());
+        assertThat(history.observations())
+                .extracting(Observation::type)
+                .containsAll(EnumSet.range(RequestClass.NEEDLE, RequestClass.FINAL_CHECK));
         assertThat(history.answered(RequestClass.COMMIT)).hasSize(150);
         assertThat(MergeTimes.of(history)).hasSize(2).allMatch(merge -> merge.files() > 900);
     }
@@ -149,6 +153,64 @@ class LoadGeneratorTest {
 
         Baseline.require(client.table(TABLE));
         assertThat(Checker.problems(run(load(Removals.USUAL, 1, false)))).isEmpty();
+    }
+
+    @Test
+    void runsContinueEachOtherAndAreCheckedOnlyTogether() {
+        synthesize(new TableSpec(30_000, 10_000, 10_000, Layout.DATED, 8, 5, 16_000));
+        List<Path> files = new ArrayList<>();
+        History.Header earlier = null;
+        // The last run's merges come round to days that were merged before.
+        for (LoadSettings load : List.of(
+                load(Removals.USUAL, 0, false), load(Removals.STEADY, 8, false), load(Removals.USUAL, 8, true))) {
+            try (Session session = new Session(coordinator.url(), TABLE, load, earlier, Duration.ofSeconds(60))) {
+                files.add(folder.resolve("history-" + files.size()));
+                LoadGenerator.run(session, Fleet.ALONE, Instant.now()).writeTo(files.get(files.size() - 1));
+                earlier = session.history().header();
+            }
+            assertThat(History.read(files).header()).isEqualTo(earlier);
+            assertThat(Checker.problems(History.read(files))).isEmpty();
+        }
+        assertThatThrownBy(() -> History.read(files.subList(1, 3))).hasMessageContaining("earlier run");
+    }
+
+    @Test
+    void writesThatGaveUpAreSettledWhetherOrNotTheyHadLanded() {
+        long base = new Windows(synthesize(new TableSpec(3_000, 0, 0, Layout.DATED, 3, 5, 16_000))).lastVersion();
+        try (Session session = new Session(coordinator.url(), TABLE, LoadSettings.appends(5));
+                Session twin = new Session(coordinator.url(), TABLE, LoadSettings.appends(5));
+                LedgerlineClient cutOff = LedgerlineClient.builder(stoppedCoordinator())
+                        .retryFor(Duration.ZERO)
+                        .connect()) {
+            twin.commit(twin.table(), 0, twin.actions(0), 0);
+            session.commit(cutOff.table(TABLE), 0, session.actions(0), 0);
+            session.commit(cutOff.table(TABLE), 1, session.actions(1), 0);
+            session.commit(session.table(), 2, session.actions(2), 0);
+
+            session.settle();
+
+            LoadGenerator.readBack(session);
+            assertThat(Checker.problems(session.history()))
+                    .satisfiesExactlyInAnyOrder(
+                            first -> assertThat(first).contains("number 0", "told version " + (base + 1)),
+                            second -> assertThat(second).contains("number 1", "told version " + (base + 3)));
+        }
+    }
+
+    @Test
+    void theStoresRoundTripIsTimedEachSecondAndLeavesNothing() {
+        synthesize(new TableSpec(3_000, 0, 0, Layout.DATED, 3, 5, 16_000));
+        try (Session session = new Session(coordinator.url(), TABLE, load(Removals.NONE, 0, false))) {
+            Store table = Stores.open(session.location());
+            List<String> before = table.list("_s", "", Integer.MAX_VALUE);
+
+            new StoreProbe(session, table).run();
+
+            assertThat(session.history().answered(RequestClass.STORE_PUT)).hasSize(3);
+            assertThat(session.history().answered(RequestClass.STORE_GET)).hasSize(3);
+            assertThat(Checker.problems(session.history())).isEmpty();
+            assertThat(table.list("_s", "", Integer.MAX_VALUE)).isEqualTo(before);
+        }
     }
 
     @Test
@@ -175,6 +237,13 @@ class LoadGeneratorTest {
         metadata.delete(metadata.list("runs/", "", 1));
 
         assertThatThrownBy(new Inventory(Stores.open(store()), TABLE)::rewind).hasMessageContaining("is gone");
+    }
+
+    private String stoppedCoordinator() {
+        try (Coordinator other = Coordinator.start(
+                CoordinatorConfig.of(store(), folder.resolve("other")).withListen("127.0.0.1:0"))) {
+            return other.url();
+        }
     }
 
     private static LoadSettings load(Removals removals, int merges, boolean upload) {

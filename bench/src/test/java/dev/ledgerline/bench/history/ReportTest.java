@@ -1,0 +1,91 @@
+package dev.ledgerline.bench.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.bench.model.Layout;
+import dev.ledgerline.bench.model.TableSpec;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class ReportTest {
+    private static final History.Header RUN = new History.Header(
+            new TableSpec(60_000, 0, 0, Layout.FLAT, 5, 3, 1 << 20),
+            LoadSettings.mainJob(Duration.ofSeconds(10), Duration.ofSeconds(50)),
+            0);
+
+    private final List<Observation> seen = new ArrayList<>();
+    private final History history = new History(RUN, seen);
+
+    @Test
+    void anOutageEndsWhenRequestsThatFallDueAreAnsweredInTime() {
+        steady(RequestClass.COMMIT, due -> due >= 20_000 && due < 22_500 ? 22_510 - due : 10);
+        steady(RequestClass.NEEDLE, due -> 90);
+
+        assertThat(recovery()).contains("Commits, p99 within 50.0 ms: after 2.5 s (met", "100.0 ms: after 0.0 s (met");
+        assertThat(text(out -> new Report(history).printWindow(Window.parse("15-21"), out)))
+                .contains("acknowledgements: 2.51 s, from second 20.0", "small plans: 0.01 s")
+                .containsPattern("commit +600 +10.0 +245\\d.\\d +251\\d.\\d");
+    }
+
+    @Test
+    void aRelapseOrOneSlowClassOrGivingUpIsNoRecovery() {
+        steady(RequestClass.COMMIT, due -> due >= 27_000 && due < 28_000 ? -1 : 10);
+        steady(RequestClass.NEEDLE, due -> 10);
+        steady(RequestClass.MINUTES, due -> due % 500 == 0 ? 101 : 10);
+
+        assertThat(recovery())
+                .contains("50.0 ms: after 8.0 s (met", "100.0 ms: not for 10 s before the run ended (missed");
+    }
+
+    @Test
+    void twoOfTheStoresRoundTripsAreAllowed() {
+        steady(RequestClass.COMMIT, due -> 53);
+        steady(RequestClass.STORE_PUT, due -> 2);
+        steady(RequestClass.STORE_GET, due -> 1);
+
+        assertThat(recovery()).contains("54.0 ms: after 0.0 s");
+        assertThat(text(new Report(history)::printFigures))
+                .contains("GET 1.0 ms, PUT 2.0 ms", "102.0 ms for small plans");
+    }
+
+    @Test
+    void theMergesCutTheMeasuredTimeInThree() {
+        add(RequestClass.MERGE_PLAN, 25_000, 100);
+        add(RequestClass.MERGE_COMMIT, 30_000, 4_000);
+        add(RequestClass.MERGE_COMMIT, 31_000, 1_000);
+
+        assertThat(Window.aroundMerges(history))
+                .extracting(Window::fromMicros)
+                .containsExactly(10_000_000L, 25_000_000L, 34_000_000L);
+        assertThatThrownBy(() -> Window.parse("9-3")).hasMessageContaining("--window");
+    }
+
+    /** A hundred requests a second. Times are in milliseconds, and a negative wait is a failure. */
+    private void steady(RequestClass type, LongUnaryOperator wait) {
+        for (long due = 0; due < 60_000; due += 10) {
+            add(type, due, wait.applyAsLong(due));
+        }
+    }
+
+    private void add(RequestClass type, long due, long wait) {
+        seen.add(new Observation(
+                type, 0, null, due * 1_000, Math.abs(wait) * 1_000, 0, 0, 0, null, 0, wait < 0 ? "lost" : null));
+    }
+
+    private String recovery() {
+        return text(out -> new Recovery(history).print(20_000_000, out));
+    }
+
+    private static String text(Consumer<PrintWriter> printer) {
+        StringWriter text = new StringWriter();
+        printer.accept(new PrintWriter(text));
+        return text.toString();
+    }
+}
