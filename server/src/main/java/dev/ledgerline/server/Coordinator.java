@@ -81,7 +81,7 @@ public final class Coordinator implements AutoCloseable {
         Monitor monitor = new Monitor(requests, vitals, ledger, url, store.location());
         routes = Stream.of(
                         Api.routes(ledger, resources.cores(), admission, watch),
-                        new PeerRoutes(ledger, admission.peers()).routes(),
+                        new PeerRoutes(ledger, admission.peers(), admission.followers()).routes(),
                         new IcebergCatalog(ledger, resources, admission).routes(),
                         monitor.routes(),
                         Pages.routes())

@@ -23,7 +23,7 @@ public final class Log {
     private static final String FLOORS = "floor/";
     private static final int SLOTS_PER_FOLDER = 4096;
     private static final int MAX_READ_AHEAD = 16;
-    private static final int SPARE_SLOTS = 3;
+    private static final int LISTED_SLOTS = 1000;
 
     private final Store store;
     private final Resources resources;
@@ -31,8 +31,7 @@ public final class Log {
     /** When the oldest read began that no answer from the store has followed. */
     private final AtomicReference<@Nullable Long> unansweredSinceNanos = new AtomicReference<>();
 
-    /** How many slots the last reader of the end found. Only a guess rests on it. */
-    private volatile long lastGrowth;
+    private volatile long roundTripNanos = Duration.ofMillis(50).toNanos();
 
     private record CacheKey(Log log, long slot) {}
 
@@ -65,9 +64,11 @@ public final class Log {
         }
         byte[] bytes =
                 watched(() -> Optional.ofNullable(store.read(nameOf(number)))).orElse(null);
-        if (bytes == null) {
-            return null;
-        }
+        return bytes == null ? null : open(number, bytes);
+    }
+
+    /** Decodes a slot's stored bytes, wherever they came from. */
+    public Slot open(long number, byte[] bytes) {
         Slot slot = Envelope.SLOT.open(nameOf(number), bytes, Slot.class);
         if (slot.number() != number) {
             throw new CorruptException(nameOf(number), "it holds slot " + slot.number());
@@ -79,6 +80,18 @@ public final class Log {
     public boolean hasBeenSilentFor(Duration period) {
         Long since = unansweredSinceNanos.get();
         return since != null && resources.platform().nanoTime() - since > period.toNanos();
+    }
+
+    /** Reads the first slot, which is small and never deleted, to learn whether the store answers and how fast. */
+    public void sound() {
+        long startNanos = resources.platform().nanoTime();
+        watched(() -> Optional.ofNullable(store.read(nameOf(0))));
+        roundTripNanos = Math.min(resources.platform().nanoTime() - startNanos, roundTripNanos * 5 / 4 + 100_000);
+    }
+
+    /** About the least that a request to the store has lately taken. */
+    public Duration roundTrip() {
+        return Duration.ofNanos(roundTripNanos);
     }
 
     /** Reads a slot that is known to have been written. */
@@ -95,31 +108,41 @@ public final class Log {
      * is absent. The longer it goes on, the further it reads ahead.
      */
     public void readFrom(long first, long last, Predicate<Slot> reader) {
-        readInRounds(first, last, MAX_READ_AHEAD, reader);
+        readInRounds(first, last, reader);
     }
 
     /**
      * Hands {@code reader} the slots from {@code first} up to one that is absent, and returns how many there were.
      *
-     * <p>A remote store takes as long to read a slot as to write one, so a reader that asked for them in turn would
-     * chase a busy log without reaching its end. The first round therefore asks for more than the last call found.
+     * <p>A remote store is asked for a listing first. A reader that asked for slots in turn would chase a busy log
+     * without reaching its end, and on some servers a read of the absent slot holds up the write that fills it.
      */
     public long readToEnd(long first, Consumer<Slot> reader) {
-        long end = readInRounds(first, Long.MAX_VALUE - 1, lastGrowth == 0 ? 1 : lastGrowth + SPARE_SLOTS, slot -> {
+        Predicate<Slot> all = slot -> {
             reader.accept(slot);
             return true;
-        });
-        lastGrowth = end - first;
-        return end - first;
+        };
+        if (!store.isRemote()) {
+            return readInRounds(first, Long.MAX_VALUE - 1, all) - first;
+        }
+        for (long next = first; ; ) {
+            long from = next;
+            List<Long> listed = watched(() -> list(from, LISTED_SLOTS));
+            long last = listed.isEmpty() ? from - 1 : listed.get(listed.size() - 1);
+            next = readInRounds(from, last, all);
+            if (next <= last || listed.size() < LISTED_SLOTS) {
+                return next - first;
+            }
+        }
     }
 
     /** Returns the number of the slot at which it stopped. */
-    private long readInRounds(long first, long last, long expected, Predicate<Slot> reader) {
+    private long readInRounds(long first, long last, Predicate<Slot> reader) {
         long next = first;
         while (next <= last) {
             long from = next;
             // A round costs a remote store's latency whatever its width, and a local one the threads that it wakes.
-            long width = store.isRemote() ? expected + SPARE_SLOTS * (from - first) : (from - first) / 2;
+            long width = store.isRemote() ? MAX_READ_AHEAD : (from - first) / 2;
             int count = (int) Math.min(last - from + 1, Math.max(1, Math.min(width, MAX_READ_AHEAD)));
             @Nullable Slot[] slots = new Slot[count];
             if (count == 1) {
@@ -169,8 +192,12 @@ public final class Log {
      * @throws StoreException if the outcome is unknown
      */
     public boolean fill(Slot slot) {
+        return fill(slot, Envelope.SLOT.seal(slot));
+    }
+
+    /** Like {@link #fill(Slot)}, for a slot that has been sealed into {@code bytes}. */
+    public boolean fill(Slot slot, byte[] bytes) {
         String name = nameOf(slot.number());
-        byte[] bytes = Envelope.SLOT.seal(slot);
         if (!store.create(name, ByteBuffer.wrap(bytes))) {
             if (!Arrays.equals(bytes, store.read(name))) {
                 return false;

@@ -45,6 +45,19 @@ public final class Replay {
         return state;
     }
 
+    /** Applies a slot that is known to be durable, unless it is not the next. */
+    public boolean tryNext(Slot slot) {
+        boolean isNext = slot.number() == state.slot() + 1;
+        if (isNext) {
+            apply(slot, Long.MAX_VALUE);
+        }
+        return isNext;
+    }
+
+    public TableState state() {
+        return state;
+    }
+
     /** Stops at {@code version} of the table of {@code head}, which has that version or a later one. */
     public TableState toVersion(TableState head, long version) {
         return readUntil(

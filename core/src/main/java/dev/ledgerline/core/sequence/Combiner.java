@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class Combiner<W extends Combiner.Waiter> {
     private final Runnable round;
     private final Lock turn;
     private final Deque<W> queue = new ConcurrentLinkedDeque<>();
+    private final Deque<W> riders = new ConcurrentLinkedDeque<>();
     /** Guarded by {@link #turn}. */
     private List<Waiter> served = new ArrayList<>();
 
@@ -47,18 +49,53 @@ final class Combiner<W extends Combiner.Waiter> {
      * @return false if that took too long
      */
     boolean await(W item, boolean first) {
-        Waiter waiter = item;
         if (first) {
             queue.addFirst(item);
         } else {
             queue.addLast(item);
         }
-        long deadline = platform.nanoTime() + Turns.PATIENCE.toNanos();
+        return await(item, Turns.PATIENCE, () -> true, round);
+    }
+
+    /**
+     * Waits to be served by a round that others need, or runs {@code ownRound} if nobody else waits. That one must
+     * serve all {@linkplain #takeRiders riders}.
+     *
+     * @return false if that took longer than {@code patience}
+     */
+    boolean ride(W item, Duration patience, Runnable ownRound) {
+        riders.addLast(item);
+        if (await(item, patience, queue::isEmpty, ownRound)) {
+            return true;
+        }
+        riders.remove(item);
+        wakeNext();
+        return false;
+    }
+
+    List<W> takeRiders() {
+        return drain(riders);
+    }
+
+    List<W> takeAll() {
+        return drain(queue);
+    }
+
+    private List<W> drain(Deque<W> waiting) {
+        List<W> taken = new ArrayList<>();
+        for (W waiter = waiting.poll(); waiter != null; waiter = waiting.poll()) {
+            taken.add(waiter);
+        }
+        return taken;
+    }
+
+    private boolean await(Waiter waiter, Duration patience, BooleanSupplier mayRun, Runnable work) {
+        long deadline = platform.nanoTime() + patience.toNanos();
         while (!waiter.settled) {
-            if (turn.tryLock()) {
+            if (mayRun.getAsBoolean() && turn.tryLock()) {
                 withTurn(() -> {
                     if (!waiter.settled) {
-                        round.run();
+                        work.run();
                     }
                 });
             } else if (!platform.acquire(waiter.wakeUp, Duration.ofNanos(deadline - platform.nanoTime()))
@@ -133,6 +170,7 @@ final class Combiner<W extends Combiner.Waiter> {
 
     private void wakeNext() {
         Waiter next = queue.peek();
+        next = next == null ? riders.peek() : next;
         if (next != null) {
             next.wakeUp.release();
         }

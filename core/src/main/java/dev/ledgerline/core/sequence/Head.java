@@ -9,11 +9,12 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ public final class Head {
     private final AtomicReference<TableState> state = new AtomicReference<>(TableState.BLANK);
     private volatile @Nullable Long ownTerm;
     private volatile long lastSlotSent = -1;
+    private volatile Supplier<OptionalLong> shortcut = OptionalLong::empty;
 
     /** One caller's wait for a probe. */
     private static final class Probe extends Combiner.Waiter {
@@ -39,7 +41,7 @@ public final class Head {
         this.storage = storage;
         this.log = log;
         this.history = history;
-        this.probes = new Combiner<>(storage.platform(), this::probe);
+        this.probes = new Combiner<>(storage.platform(), this::runProbe);
     }
 
     /** A true state of the table, but maybe an old one. No answer may rest on it. */
@@ -47,10 +49,20 @@ public final class Head {
         return Objects.requireNonNull(state.get());
     }
 
-    /**
-     * A state that holds every slot that was in the log when this call began. Callers that wait together share a probe.
-     */
+    /** A state that holds every slot that was in the log when this call began. */
     public TableState current() {
+        OptionalLong last = shortcut.get();
+        TableState known = peek();
+        return last.isPresent() && known.slot() >= last.getAsLong() ? known : probe();
+    }
+
+    /** Has {@link #current} try {@code lastSlot} first, which gives the log's last slot as of its call, or nothing. */
+    void prefer(Supplier<OptionalLong> lastSlot) {
+        shortcut = lastSlot;
+    }
+
+    /** Like {@link #current}, from the store alone. Callers that wait together share a probe. */
+    public TableState probe() {
         Probe probe = new Probe();
         if (!probes.await(probe, false)) {
             probes.withdraw(probe);
@@ -126,17 +138,17 @@ public final class Head {
         probes.alone("catching up with the log", () -> state.set(next));
     }
 
-    private void probe() {
-        List<Probe> waiting = new ArrayList<>();
-        for (Probe probe = probes.poll(); probe != null; probe = probes.poll()) {
-            waiting.add(probe);
-        }
-        probes.serve(
-                waiting, () -> LedgerlineException.busy("The coordinator failed to read the log. Try again."), () -> {
-                    catchUp();
-                    TableState found = peek();
-                    waiting.forEach(probe -> probe.found = found);
-                });
+    private void runProbe() {
+        List<Probe> waiting = probes.takeAll();
+        probes.serve(waiting, Head::failedToRead, () -> {
+            catchUp();
+            TableState found = peek();
+            waiting.forEach(probe -> probe.found = found);
+        });
+    }
+
+    static LedgerlineException failedToRead() {
+        return LedgerlineException.busy("The coordinator failed to read the log. Try again.");
     }
 
     private void catchUp() {

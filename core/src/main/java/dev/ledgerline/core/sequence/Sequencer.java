@@ -2,6 +2,7 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class Sequencer {
     private final Platform platform;
     private final Combiner<Ticket> queue;
     private final AtomicLong takeovers = new AtomicLong();
+    private final RecentSlots recent = new RecentSlots();
     /** A slot whose creation may still land. Written by whoever has the turn. */
     private volatile @Nullable Slot inDoubt;
 
@@ -59,6 +62,8 @@ public final class Sequencer {
         final boolean mayBounce;
         final @Nullable Long onlyInTerm;
         boolean bounced;
+        /** For a rider: the log's last slot at some moment after it came. */
+        long lastSlot;
 
         Ticket(Proposal proposal, boolean mayBounce, @Nullable Long onlyInTerm) {
             this.proposal = proposal;
@@ -111,13 +116,34 @@ public final class Sequencer {
         }
     }
 
+    /**
+     * A durable slot that was the log's last at some moment during this call. The proof is the next write, or a read
+     * between two writes, so it never races with one.
+     *
+     * @return empty if this process does not lead, or has no proof in time
+     */
+    OptionalLong lastSlot(Duration patience) {
+        Ticket rider = new Ticket(draft -> List.of(), false, null);
+        try {
+            return queue.ride(rider, patience, this::checkLead)
+                    ? OptionalLong.of(rider.lastSlot)
+                    : OptionalLong.empty();
+        } catch (LedgerlineException e) {
+            return OptionalLong.empty();
+        }
+    }
+
+    RecentSlots recent() {
+        return recent;
+    }
+
     /** Tries to become the sequencer, unless that has changed since {@code seen}. */
     public void takeOver(TableState seen, String address) {
         if (resigned) {
             throw LedgerlineException.busy("This coordinator is shutting down. Nothing was written. Try another.");
         }
         queue.alone("writing to the log", () -> {
-            TableState state = head.current();
+            TableState state = head.probe();
             if (head.leads(state) || !Objects.equals(state.sequencer(), seen.sequencer())) {
                 return;
             }
@@ -125,7 +151,7 @@ public final class Sequencer {
             List<Entry> fence = List.of(new Entry.Fence(term, address));
             // The fence may have gone into a slot that cleanup freed. Only following the log to it tells.
             if (log.fill(new Slot(state.slot() + 1, term, state.version(), state.version(), state.timeMillis(), fence))
-                    && head.current().isSequencedBy(term)) {
+                    && head.probe().isSequencedBy(term)) {
                 inDoubt = null;
                 head.lead(term);
                 takeovers.incrementAndGet();
@@ -158,14 +184,40 @@ public final class Sequencer {
             try {
                 base = settleDoubt();
             } catch (RuntimeException e) {
-                for (Ticket waiting = queue.poll(); waiting != null; waiting = queue.poll()) {
-                    group.add(waiting);
-                }
+                group.addAll(queue.takeAll());
                 throw e;
             }
             List<Entry> entries = new ArrayList<>();
-            publish(base, draft(base, group, entries), entries);
+            TableState draft = draft(base, group, entries);
+            group.addAll(board(entries.isEmpty() ? base : draft));
+            publish(base, draft, entries);
         });
+    }
+
+    /** A round for riders alone. It writes nothing, so that no reader is held up by a slot in doubt. */
+    private void checkLead() {
+        TableState base = head.peek();
+        queue.serve(board(base), NotSequencerException::new, () -> {
+            if (!head.isOwnLastSlot(base)) {
+                throw new NotSequencerException();
+            }
+            requireLast(base);
+        });
+    }
+
+    /** Must come before the call to the store that is to prove {@code last} the log's end. */
+    private List<Ticket> board(TableState last) {
+        List<Ticket> riders = queue.takeRiders();
+        riders.forEach(rider -> rider.lastSlot = last.slot());
+        return riders;
+    }
+
+    /** The slot after a sequencer's own last is unwritten or a fence, so the floor does not matter. */
+    private void requireLast(TableState own) {
+        if (log.read(own.slot() + 1) != null) {
+            head.probe();
+            throw new NotSequencerException();
+        }
     }
 
     /** Nothing can be decided while an earlier slot may or may not land. Returns the state to build on. */
@@ -175,7 +227,7 @@ public final class Sequencer {
             inDoubt = null;
         }
         TableState known = head.peek();
-        TableState base = head.isOwnLastSlot(known) ? known : head.current();
+        TableState base = head.isOwnLastSlot(known) ? known : head.probe();
         if (!head.isOwnLastSlot(base)) {
             throw new NotSequencerException();
         }
@@ -226,9 +278,7 @@ public final class Sequencer {
     private void publish(TableState base, TableState draft, List<Entry> entries) {
         if (entries.isEmpty()) {
             // A refusal, or "nothing to do", is an answer too, and must not come from old state.
-            if (head.current().slot() != base.slot()) {
-                throw new NotSequencerException();
-            }
+            requireLast(base);
             return;
         }
         long term = Objects.requireNonNull(base.sequencer()).term();
@@ -236,21 +286,23 @@ public final class Sequencer {
         head.sending(slot.number());
         sentNanos = platform.nanoTime();
         inDoubt = slot;
-        boolean won = fill(slot);
+        byte[] bytes = Envelope.SLOT.seal(slot);
+        boolean won = fill(slot, bytes);
         inDoubt = null;
         if (!won) {
-            head.current();
+            head.probe();
             throw new NotSequencerException();
         }
+        recent.add(slot.number(), bytes);
         head.install(base, draft);
     }
 
     /** Resends the same bytes until the slot is known to be filled, by them or by others. */
-    private boolean fill(Slot slot) {
+    private boolean fill(Slot slot, byte[] bytes) {
         long deadline = platform.nanoTime() + RESEND_FOR.toNanos();
         while (true) {
             try {
-                boolean won = log.fill(slot);
+                boolean won = log.fill(slot, bytes);
                 if (!won && log.floor() > slot.number()) {
                     // An earlier send may have won the slot before cleanup freed it.
                     throw outcomeUnknown("the coordinator was paused past a cleanup");

@@ -59,6 +59,10 @@ final class Chores {
     /** Keeps up with the log, so that the next request finds little to catch up on. */
     void follow() {
         round("following", () -> {
+            if (table.storage().store().isRemote()) {
+                // What the sequencer tells says nothing of this process's own way to the store.
+                table.log().sound();
+            }
             TableState state = table.head().current();
             // Only the sequencer can publish a way around damage.
             if (state.upkeep().hasDiverged() && hasPeers) {

@@ -104,6 +104,12 @@ public final class Ledger implements AutoCloseable {
         return opened(requireName(table)).router().receive(request);
     }
 
+    /** Answers {@link Peers#slotsAfter}. */
+    public byte[] slotsAfter(String table, long term, long slot) {
+        Table open = tables.get(table);
+        return open == null ? new byte[0] : open.feed().answer(term, slot);
+    }
+
     /** A task for a worker. Tables take turns. */
     public Optional<Lease> lease() {
         List<Table> open = new ArrayList<>(tables.values());

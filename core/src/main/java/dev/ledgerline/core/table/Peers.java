@@ -1,5 +1,7 @@
 package dev.ledgerline.core.table;
 
+import java.time.Duration;
+
 /** How a coordinator reaches the others. Only speed depends on it: the store decides everything. */
 public interface Peers {
     /** For a process that nobody can call, and that calls nobody. It takes a table over whenever it writes. */
@@ -29,6 +31,11 @@ public interface Peers {
      * @throws PeerUnreachableException if it refuses the connection or falls silent
      */
     byte[] call(String address, String table, byte[] request);
+
+    /** Has the peer run {@link Ledger#slotsAfter}. Returns no bytes if it fails to, or takes longer than allowed. */
+    default byte[] slotsAfter(String address, String table, long term, long slot, Duration patience) {
+        return new byte[0];
+    }
 
     /** Whether the peer answers, and says that it {@link Ledger#canSequence}. */
     boolean isAlive(String address);

@@ -73,6 +73,12 @@ final class Router {
         }));
     }
 
+    byte[] slotsAfter(Entry.Fence sequencer, long slot, Duration patience) {
+        return canCall(sequencer.address())
+                ? peers.slotsAfter(sequencer.address(), table.name(), sequencer.term(), slot, patience)
+                : new byte[0];
+    }
+
     void takeOver(TableState seen) {
         table.sequencer().takeOver(seen, peers.self());
     }
@@ -101,13 +107,13 @@ final class Router {
         // A third that answers may only mean that this process's own network has been mended, so it is asked again.
         boolean isTheOneCutOff = silence.hasHeard(silent) && reachesWitnessOf(silent) && !isBack(silent);
         for (int race = 0; race < FENCE_RACES && isTheOneCutOff; race++) {
-            TableState state = head.current();
+            TableState state = head.probe();
             if (!state.isSequencedBy(silent.term())) {
                 return true;
             }
             takeOver(state);
         }
-        return !head.current().isSequencedBy(silent.term());
+        return !head.probe().isSequencedBy(silent.term());
     }
 
     private boolean isBack(Entry.Fence silent) {
@@ -126,16 +132,16 @@ final class Router {
 
     /** Returns false if {@code silent} is still writing slots. */
     boolean deposeIfQuiet(Entry.Fence silent) {
-        TableState before = head.current();
+        TableState before = head.probe();
         if (!before.isSequencedBy(silent.term())) {
             return true;
         }
         platform.sleep(QUIET);
-        TableState after = head.current();
+        TableState after = head.probe();
         if (after.slot() == before.slot()) {
             takeOver(after);
         }
-        return !head.current().isSequencedBy(silent.term());
+        return !head.probe().isSequencedBy(silent.term());
     }
 
     private static LedgerlineException outcomeUnknown(String cause) {

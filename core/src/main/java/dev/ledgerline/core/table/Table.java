@@ -12,6 +12,7 @@ import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
@@ -41,6 +42,7 @@ public final class Table {
 
     private final Recovery recovery;
     private final Router router;
+    private final Feed feed;
     private final Chores chores;
     private final Merges merges;
     private final Vacuum vacuum;
@@ -55,6 +57,7 @@ public final class Table {
         this.recovery = new Recovery(table);
         Desk desk = new Desk(table, planner, maxTailBytes);
         this.router = new Router(table, peers, desk, recovery);
+        this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         this.chores = new Chores(table, desk, router, recovery, new Warmer(table, planner), peers);
         this.merges = new Merges(table, planner, router, recovery);
         this.dataFiles = root.under(name);
@@ -213,6 +216,10 @@ public final class Table {
 
     Router router() {
         return router;
+    }
+
+    Feed feed() {
+        return feed;
     }
 
     Chores chores() {

@@ -44,6 +44,11 @@ final class Network {
     /** Starts a coordinator that knows nothing, in the place of any that had its address. */
     void start(String address) {
         Machine machine = new Machine(world, address);
+        // In a mixed cluster, each start may be of a process that only probes, as earlier releases did.
+        boolean asks = world.chance(world.scenario.askingPercent());
+        if (asks) {
+            machine.store.moveFarAway();
+        }
         Ledger ledger = new Ledger(machine.store, machine.resources, peersOf(machine));
         Coordinator replaced = coordinators.put(address, new Coordinator(machine, ledger));
         if (replaced != null) {
@@ -81,7 +86,7 @@ final class Network {
 
     <T> Optional<T> request(Machine client, Coordinator target, Function<Ledger, T> work) {
         try {
-            return Optional.ofNullable(call(client, target, CLIENT_PINGS, Ledger::canRead, work));
+            return Optional.ofNullable(call(client, target, PING, CLIENT_PINGS, Ledger::canRead, work));
         } catch (LedgerlineException | PeerUnreachableException e) {
             return Optional.empty();
         }
@@ -99,9 +104,29 @@ final class Network {
                 return Network.this.call(
                         machine,
                         coordinators.get(address),
+                        PING,
                         Integer.MAX_VALUE,
                         Ledger::canSequence,
                         ledger -> ledger.receive(table, request));
+            }
+
+            @Override
+            public byte[] slotsAfter(String address, String table, long term, long slot, Duration patience) {
+                try {
+                    byte[] answer = Network.this.call(
+                            machine,
+                            coordinators.get(address),
+                            patience,
+                            1,
+                            ledger -> true,
+                            ledger -> ledger.slotsAfter(table, term, slot));
+                    world.truth.count(
+                            answer.length > Long.BYTES ? "slots fed" : answer.length > 0 ? "end fed" : "nothing fed");
+                    return answer;
+                } catch (PeerUnreachableException e) {
+                    world.truth.count("feed silent");
+                    return new byte[0];
+                }
             }
 
             @Override
@@ -112,7 +137,13 @@ final class Network {
         };
     }
 
-    private <T> T call(Machine from, Coordinator to, int pings, Predicate<Ledger> healthy, Function<Ledger, T> work) {
+    private <T> T call(
+            Machine from,
+            Coordinator to,
+            Duration ping,
+            int pings,
+            Predicate<Ledger> healthy,
+            Function<Ledger, T> work) {
         Reply<T> reply = new Reply<>();
         Scheduler.Task caller = scheduler.current();
         boolean sent = isOpen(from, to.machine);
@@ -131,7 +162,7 @@ final class Network {
         }
         int left = pings;
         do {
-            scheduler.await(PING, "waited for " + to.machine.address);
+            scheduler.await(ping, "waited for " + to.machine.address);
         } while (reply.awaited && sent && !connectionBreaks && --left > 0 && answers(from, to, healthy));
         reply.awaited = false;
         if (reply.outcome == null) {

@@ -12,12 +12,14 @@ import java.util.stream.Stream;
 /**
  * What one seed is about. Each leaves some kinds of fault out, since a run with all of them at once gets little done.
  *
+ * @param askingPercent the share of coordinators to which the store is remote, so that they ask the sequencer
  * @param paths how many different paths the writers draw from
  * @param stepFaultsPerMille the share of store steps and messages that fail or stall
  * @param maxSkew how far a machine's clock may be from the true time
  */
 record Scenario(
         int coordinators,
+        int askingPercent,
         TableDefinition table,
         int paths,
         int stepFaultsPerMille,
@@ -46,6 +48,7 @@ record Scenario(
         Stream.of(Fault.values()).filter(fault -> random.nextBoolean()).forEach(faults::add);
         return new Scenario(
                 oneOf(random, 1, 2, 3, 3),
+                oneOf(random, 0, 60, 100, 100),
                 table,
                 oneOf(random, 12, 60, 60, 1500),
                 oneOf(random, 0, 3, 10, 30),

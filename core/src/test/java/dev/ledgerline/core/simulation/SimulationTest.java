@@ -34,7 +34,8 @@ class SimulationTest {
             assertThat(counts)
                     .as("what the seeds must have reached")
                     .containsKeys("Repaired", "CleanupAnnounced", "Resigned", "MergeAbandoned", "OUTCOME_UNKNOWN")
-                    .containsKeys("VERSION_EXPIRED", "merge committed", "task leased", "data file deleted");
+                    .containsKeys("VERSION_EXPIRED", "merge committed", "task leased", "data file deleted")
+                    .containsKeys("slots fed", "end fed", "nothing fed", "feed silent");
         }
     }
 

@@ -107,6 +107,7 @@ final class Cluster implements AutoCloseable {
         final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
         final Ledger ledger;
         Link link = Delivery::arrive;
+        Link feedLink = Delivery::arrive;
         boolean hearsPings = true;
         boolean isMendedJustInTime;
 
@@ -189,11 +190,20 @@ final class Cluster implements AutoCloseable {
 
         @Override
         public byte[] call(String peer, String table, byte[] request) {
-            Node target = nodes.stream()
+            return link.carry(() -> at(peer).receive(table, request));
+        }
+
+        @Override
+        public byte[] slotsAfter(String peer, String table, long term, long slot, Duration patience) {
+            return feedLink.carry(() -> at(peer).slotsAfter(table, term, slot));
+        }
+
+        private Ledger at(String peer) {
+            return nodes.stream()
                     .filter(node -> node.address.equals(peer))
                     .reduce((older, newer) -> newer)
-                    .orElseThrow();
-            return link.carry(() -> target.ledger.receive(table, request));
+                    .orElseThrow()
+                    .ledger;
         }
 
         @Override

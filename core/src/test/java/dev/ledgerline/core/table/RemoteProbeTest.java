@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class RemoteProbeTest {
     @Test
-    void aProbeOfAGrowingLogAsksForSeveralSlotsAtOnceAndOfAQuietOneForOne() {
+    void aProbeReadsTheNewSlotsAndNeverOneThatIsAbsent() {
         try (Cluster cluster = new Cluster(TableFixture.DEFINITION)) {
             Cluster.Node writer = cluster.start();
             Cluster.Node follower = cluster.start();
@@ -18,14 +18,13 @@ class RemoteProbeTest {
             follower.assertCurrent();
             writer.append(2);
 
-            assertThat(slotsAskedByAProbe(follower)).as("two new slots").hasSizeGreaterThan(3);
-            assertThat(slotsAskedByAProbe(follower)).as("just after them").hasSizeGreaterThan(2);
-            assertThat(slotsAskedByAProbe(follower)).as("quiet again").hasSize(1);
+            assertThat(slotsAskedByAProbe(follower)).as("two new slots").hasSize(2);
+            assertThat(slotsAskedByAProbe(follower)).as("none since").isEmpty();
         }
     }
 
     @Test
-    void aSlotThatLandsDuringARoundIsNotSkippedForALaterOne() {
+    void aSlotThatLandsDuringAProbeIsLeftForTheNext() {
         try (Cluster cluster = new Cluster(TableFixture.DEFINITION)) {
             Cluster.Node writer = cluster.start();
             Cluster.Node follower = cluster.start();
@@ -33,11 +32,23 @@ class RemoteProbeTest {
             writer.append(2);
             long known = follower.table().log().head().current().slot();
             writer.append(1);
-            follower.table().log().head().current();
-            follower.store.at(0, StoreStep.Kind.ANSWER.of(Log.nameOf(known + 2)), () -> writer.append(3));
+            follower.store.at(0, StoreStep.Kind.ANSWER.of(Log.nameOf(known + 1)), () -> writer.append(3));
 
             assertThat(follower.table().log().head().current().slot()).isEqualTo(known + 1);
             assertThat(follower.table().log().head().current().slot()).isEqualTo(known + 4);
+            follower.assertCurrent();
+        }
+    }
+
+    @Test
+    void aProbeGoesOnPastOnePageOfTheListing() {
+        try (Cluster cluster = new Cluster(TableFixture.DEFINITION)) {
+            Cluster.Node writer = cluster.start();
+            Cluster.Node follower = cluster.start();
+            follower.store.moveFarAway();
+            follower.version();
+            writer.append(1100);
+
             follower.assertCurrent();
         }
     }

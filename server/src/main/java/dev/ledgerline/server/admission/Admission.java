@@ -12,6 +12,7 @@ import java.util.List;
  * @param commits small writes. Their threads sleep in the group commit, so there are many
  * @param peers calls from other coordinators. Were they in {@code commits}, two coordinators that pass writes to each
  *     other could fill both lanes and wait for ever
+ * @param followers other coordinators' questions for the end of a log, on which their plans wait
  * @param streams large plans
  * @param uploads large bodies of actions
  * @param heavy slow work that a job waits for: merges, splits, restores and long conditions
@@ -28,6 +29,7 @@ public record Admission(
         Lane tasks,
         Lane commits,
         Lane peers,
+        Lane followers,
         Lane streams,
         Lane uploads,
         Lane heavy,
@@ -55,6 +57,7 @@ public record Admission(
                 new Lane("tasks", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
                 new Lane("commits", writers, waiters, SHORT_WAIT),
                 new Lane("peers", writers, waiters, SHORT_WAIT),
+                new Lane("followers", scaled(heapBytes, 20, 4, 64), waiters, SHORT_WAIT),
                 new Lane("streams", scaled(heapBytes, 40, 3, 32), waiters, LONG_WAIT),
                 new Lane("uploads", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
                 new Lane("heavy", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
@@ -73,7 +76,7 @@ public record Admission(
     }
 
     public List<Lane> lanes() {
-        return List.of(reads, tasks, commits, peers, streams, uploads, heavy, upkeep);
+        return List.of(reads, tasks, commits, peers, followers, streams, uploads, heavy, upkeep);
     }
 
     public List<BufferBudget> buffers() {

@@ -75,21 +75,44 @@ public final class HttpPeers implements Peers, AutoCloseable {
 
     @Override
     public byte[] call(String address, String table, byte[] message) {
-        start();
-        Request request = http.newRequest(address + PeerRoutes.TABLES + URIUtil.encodePath(table))
+        Request request = newRequest(address, table, "")
                 .method(HttpMethod.POST)
                 .idleTimeout(0, TimeUnit.SECONDS)
                 .body(new BytesRequestContent(MediaTypes.BYTES, slices(message)));
-        if (tokens != null) {
-            String authorization = "Bearer " + tokens.own();
-            request.headers(headers -> headers.put(HttpHeader.AUTHORIZATION, authorization));
-        }
         ContentResponse reply =
                 await(address, request, new CompletableResponseListener(request, PeerRoutes.MAX_MESSAGE_BYTES).send());
         if (reply.getStatus() != 200) {
             throw refusal(address, reply);
         }
         return reply.getContent();
+    }
+
+    /** A call that is merely late is left to finish, which keeps its connection. */
+    @Override
+    public byte[] slotsAfter(String address, String table, long term, long slot, Duration patience) {
+        Request request = newRequest(address, table, PeerRoutes.SLOTS + "?term=" + term + "&after=" + slot)
+                .timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
+        try {
+            ContentResponse reply = new CompletableResponseListener(request, PeerRoutes.MAX_MESSAGE_BYTES)
+                    .send()
+                    .get(patience.toNanos(), TimeUnit.NANOSECONDS);
+            return reply.getStatus() == 200 ? reply.getContent() : new byte[0];
+        } catch (ExecutionException | TimeoutException e) {
+            return new byte[0];
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return new byte[0];
+        }
+    }
+
+    private Request newRequest(String address, String table, String rest) {
+        start();
+        Request request = http.newRequest(address + PeerRoutes.TABLES + URIUtil.encodePath(table) + rest);
+        if (tokens != null) {
+            String authorization = "Bearer " + tokens.own();
+            request.headers(headers -> headers.put(HttpHeader.AUTHORIZATION, authorization));
+        }
+        return request;
     }
 
     @Override

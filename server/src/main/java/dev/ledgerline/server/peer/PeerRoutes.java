@@ -12,9 +12,11 @@ import dev.ledgerline.server.http.Site;
 import java.util.List;
 
 /** The receiving end of {@link HttpPeers}. */
-public record PeerRoutes(Ledger ledger, Lane lane) {
+public record PeerRoutes(Ledger ledger, Lane lane, Lane followers) {
     static final String PING = Site.INTERNAL + "ping";
     static final String TABLES = Site.INTERNAL + "tables/";
+
+    static final String SLOTS = "/slots";
 
     /** A client's largest handle or merge request, and the message around it. */
     static final int MAX_MESSAGE_BYTES = 9 << 19;
@@ -22,7 +24,16 @@ public record PeerRoutes(Ledger ledger, Lane lane) {
     public List<Route> routes() {
         return List.of(
                 Route.of("peerPing", "GET " + PING, Role.ANYONE, this::ping),
-                Route.of("peerCall", "POST " + TABLES + "{table}", Role.ADMIN, this::call));
+                Route.of("peerCall", "POST " + TABLES + "{table}", Role.ADMIN, this::call),
+                Route.of("peerSlots", "GET " + TABLES + "{table}" + SLOTS + "?term&after", Role.ADMIN, this::slots));
+    }
+
+    private void slots(Exchange exchange) {
+        long term = exchange.query().number("term", Long.MIN_VALUE, Long.MAX_VALUE);
+        long after = exchange.query().number("after");
+        exchange.runIn(
+                followers,
+                () -> exchange.send(200, MediaTypes.BYTES, ledger.slotsAfter(exchange.table(), term, after)));
     }
 
     private void ping(Exchange exchange) {

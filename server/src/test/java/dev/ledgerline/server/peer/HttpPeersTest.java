@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,8 @@ class HttpPeersTest {
             String address = "http://127.0.0.1:" + frozen.getLocalPort();
             assertThatThrownBy(() -> peers.call(address, "t", MESSAGE)).isInstanceOf(PeerUnreachableException.class);
             assertThat(peers.isAlive(address)).isFalse();
+            assertThat(peers.slotsAfter(address, "t", 1, 0, Duration.ofMillis(10)))
+                    .isEmpty();
         }
     }
 
@@ -85,6 +88,12 @@ class HttpPeersTest {
         assertThatThrownBy(() -> peers.call(address, "t", MESSAGE))
                 .isInstanceOfSatisfying(
                         LedgerlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BUSY));
+    }
+
+    @Test
+    void aReleaseThatTellsNoSlotsGivesNoAnswer() {
+        String address = serve(Exchange::sendNoContent, HttpPeersTest::refuse);
+        assertThat(peers.slotsAfter(address, "t", -1, 0, Duration.ofMinutes(1))).isEmpty();
     }
 
     private static void refuse(Exchange exchange) {

@@ -1,0 +1,168 @@
+package dev.ledgerline.core.sequence;
+
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.replay.Replay;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.state.Transitions;
+import dev.ledgerline.core.store.CorruptException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the end of a remote log by asking its sequencer, and answers that question for others. Whenever it gets no
+ * answer in about the time that a probe takes, the store is probed instead. Thread-safe.
+ */
+public final class Feed {
+    /** Well below what a message between coordinators may hold. */
+    private static final long MAX_RECENT_BYTES = 2 << 20;
+
+    private static final Duration LEAST_PATIENCE = Duration.ofMillis(30);
+    /** The proof takes up to two writes, and a write is slower than a read. */
+    private static final int PATIENCE_IN_ROUND_TRIPS = 6;
+
+    private static final Duration MOST_PATIENCE = Duration.ofMillis(500);
+    private static final Duration FIRST_REST = Duration.ofMillis(25);
+    private static final int MOST_DOUBLINGS = 7;
+
+    private final TableLog table;
+    private final Head head;
+    private final Platform platform;
+    private final Line line;
+    private final LongSupplier spareBytes;
+    private final Combiner<Question> questions;
+    private volatile @Nullable Rest rest;
+
+    /** Reaches {@link #answer} in another process. */
+    public interface Line {
+        /** Returns no bytes if there is no answer in time. */
+        byte[] ask(Entry.Fence sequencer, long after, Duration patience);
+    }
+
+    private static final class Question extends Combiner.Waiter {
+        OptionalLong last = OptionalLong.empty();
+    }
+
+    /** A sequencer that gave no answer is left alone for a while, and twice as long after each further miss. */
+    private record Rest(long term, int doublings, long untilNanos) {}
+
+    private Feed(TableLog table, Line line, LongSupplier spareBytes) {
+        this.table = table;
+        this.head = table.head();
+        this.platform = table.storage().platform();
+        this.line = line;
+        this.spareBytes = spareBytes;
+        this.questions = new Combiner<>(platform, this::askForAll);
+    }
+
+    /** Puts a feed in front of the probes of {@code table}. It may keep {@code spareBytes} of slots for followers. */
+    public static Feed attach(TableLog table, Line line, LongSupplier spareBytes) {
+        Feed feed = new Feed(table, line, spareBytes);
+        table.head().prefer(feed::lastSlot);
+        return feed;
+    }
+
+    /** Tells a follower what comes after its slot. Returns no bytes unless this process leads in {@code term}. */
+    public byte[] answer(long term, long after) {
+        TableState known = head.peek();
+        if (!head.leads(known) || !known.isSequencedBy(term)) {
+            return new byte[0];
+        }
+        RecentSlots recent = table.sequencer().recent();
+        recent.keepAtMost(Math.min(MAX_RECENT_BYTES, spareBytes.getAsLong()));
+        OptionalLong last = table.sequencer().lastSlot(patience());
+        return last.isEmpty()
+                ? new byte[0]
+                : new SlotBatch(last.getAsLong(), recent.endingAt(last.getAsLong(), after)).encode();
+    }
+
+    private OptionalLong lastSlot() {
+        TableState known = head.peek();
+        if (!table.storage().store().isRemote() || known.sequencer() == null || isResting(known)) {
+            return OptionalLong.empty();
+        } else if (head.leads(known)) {
+            return noted(known, table.sequencer().lastSlot(patience()));
+        }
+        Question question = new Question();
+        if (!questions.await(question, false)) {
+            questions.withdraw(question);
+            throw Turns.tooLong("catching up with the log");
+        }
+        return question.last;
+    }
+
+    private void askForAll() {
+        List<Question> waiting = questions.takeAll();
+        questions.serve(waiting, Head::failedToRead, () -> {
+            TableState known = head.peek();
+            OptionalLong last =
+                    known.sequencer() == null || isResting(known) ? OptionalLong.empty() : noted(known, ask(known));
+            waiting.forEach(question -> question.last = last);
+        });
+    }
+
+    private OptionalLong ask(TableState known) {
+        byte[] answer = line.ask(Objects.requireNonNull(known.sequencer()), known.slot(), patience());
+        if (answer.length == 0) {
+            return OptionalLong.empty();
+        }
+        try {
+            SlotBatch batch = SlotBatch.decode(answer);
+            TableState next = replay(known, batch);
+            // Once cleanup is to pass this process, it starts again from a root, as it would after a probe.
+            if (next.slot() == batch.last() && next.upkeep().cleanup().floorSlot() <= known.slot()) {
+                head.install(known, next);
+            }
+            return OptionalLong.of(batch.last());
+        } catch (CorruptException e) {
+            return OptionalLong.empty();
+        }
+    }
+
+    /**
+     * What the batch lacks comes from the store. That needs no look at the floor: a slot of this term is the true one
+     * even in a gap that cleanup left, since its writer could only have lost it to a fence, which is never deleted.
+     */
+    private TableState replay(TableState known, SlotBatch batch) {
+        Replay replay = new Replay(table.storage(), table.log(), Transitions.trusting(table.storage()), known);
+        Predicate<Slot> step = slot -> known.isSequencedBy(slot.term()) && replay.tryNext(slot);
+        table.log().readFrom(known.slot() + 1, batch.first() - 1, step);
+        long number = batch.first();
+        for (byte[] bytes : batch.slots()) {
+            if (!step.test(table.log().open(number++, bytes))) {
+                break;
+            }
+        }
+        return replay.state();
+    }
+
+    private Duration patience() {
+        return Collections.min(List.of(
+                MOST_PATIENCE, LEAST_PATIENCE.plus(table.log().roundTrip().multipliedBy(PATIENCE_IN_ROUND_TRIPS))));
+    }
+
+    private boolean isResting(TableState known) {
+        Rest now = rest;
+        return now != null && known.isSequencedBy(now.term()) && platform.nanoTime() - now.untilNanos() < 0;
+    }
+
+    private OptionalLong noted(TableState known, OptionalLong last) {
+        if (last.isPresent()) {
+            rest = null;
+        } else if (!isResting(known)) {
+            Rest before = rest;
+            long term = Objects.requireNonNull(known.sequencer()).term();
+            int doublings =
+                    before == null || before.term() != term ? 0 : Math.min(MOST_DOUBLINGS, before.doublings() + 1);
+            rest = new Rest(term, doublings, platform.nanoTime() + (FIRST_REST.toNanos() << doublings));
+        }
+        return last;
+    }
+}
