@@ -127,7 +127,7 @@ public final class Head {
             return false;
         }
         // A busy log would otherwise push all else out of the cache, and through the old generation of the heap.
-        if (after.merges().isEmpty()) {
+        if (after.merges().isEmpty() || !leads(after)) {
             log.forget(before.upkeep().checkpointSlot(), after.upkeep().checkpointSlot() - 1);
         }
         return true;
