@@ -40,7 +40,7 @@ public final class RunDump {
         RunId id = RunId.ofObject(name);
         String suffix = name.substring(name.lastIndexOf('.') + 1);
         boolean isManifest = suffix.equals(Layout.MANIFEST_SUFFIX);
-        if (id == null || !(isManifest || suffix.matches("0|[1-9]\\d{0,6}"))) {
+        if (id == null || !(isManifest || suffix.matches("\\d{1,7}"))) {
             throw LedgerlineException.badRequest(name + " is not the name of a run's part or manifest.");
         }
         long size = store.size(name);

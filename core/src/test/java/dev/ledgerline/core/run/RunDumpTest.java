@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.ledgerline.core.store.CorruptException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,16 @@ class RunDumpTest {
                         "  row 0: 'f164' .*=164",
                         "  rows not shown: 35"),
                 lines);
+    }
+
+    @Test
+    void aPartNumberMayHaveLeadingZeros() {
+        RunId id = runOfTwoParts();
+        fixture.store.create(id.objectName("001"), ByteBuffer.wrap(fixture.store.read(id.objectName("1"))));
+
+        dump.object(fixture.store, id.objectName("001"));
+
+        assertLinesMatch(List.of("part 1 of run " + id + ": 36 rows.*", ">> the rest >>"), lines);
     }
 
     @Test
