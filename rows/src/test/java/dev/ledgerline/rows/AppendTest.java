@@ -9,6 +9,9 @@ import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.TableClient;
+import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.append.AppendReport;
 import dev.ledgerline.rows.data.LocalFile;
@@ -21,8 +24,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +128,39 @@ class AppendTest {
         assertThat(cluster.storedPaths("t")).isEqualTo(cluster.livePaths("t"));
         assertThatThrownBy(() -> cluster.client.table("t").commit(Actions.of(uncommitted.entries(), List.of())))
                 .hasMessageContaining("vacuum");
+    }
+
+    @Test
+    void vacuumGoesOnPastAFolderThatIsALinkAndDeletesNothingBehindIt(@TempDir Path outside) throws IOException {
+        cluster.append("t", "id\n1\n");
+        TableClient table = cluster.client.table("t");
+        Path folder = Path.of(table.describe().location());
+        Files.createSymbolicLink(folder.resolve("linked"), outside);
+        Files.createDirectory(outside.resolve("deep"));
+        List<String> removed = List.of("linked/a", "linked/deep/b", "plain");
+        List<String> orphans = List.of("linked/orphan", "orphan");
+        List<String> all = Stream.concat(removed.stream(), orphans.stream()).toList();
+        for (String path : all) {
+            Files.createFile(folder.resolve(path));
+        }
+        table.alter(new TableChange(List.of(), Duration.ZERO));
+        table.commit(
+                Actions.of(removed.stream().map(path -> DataFile.of(path, 1)).toList(), List.of()));
+        table.commit(Actions.of(List.of(), removed));
+        String note = new WriteNotes(cluster.store("t"), Platform.system())
+                .write(table.describe().id(), orphans)
+                .get(0);
+        Files.move(folder.resolve(note), folder.resolve(note.replaceFirst("\\d{15}", "0".repeat(15))));
+
+        for (boolean dryRun : List.of(true, false)) {
+            List<String> deleted = new ArrayList<>();
+            table.vacuum(dryRun, deleted::add);
+            assertThat(deleted).containsExactly("plain", "orphan");
+        }
+
+        assertThat(all.stream().filter(path -> Files.exists(folder.resolve(path))))
+                .containsExactly("linked/a", "linked/deep/b", "linked/orphan");
+        assertThat(table.vacuum(false, path -> {}).files()).isZero();
     }
 
     @Test

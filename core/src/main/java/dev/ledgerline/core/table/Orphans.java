@@ -10,6 +10,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.vacuum.DeadFiles;
+import dev.ledgerline.core.vacuum.LinkedFolders;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,7 +26,10 @@ import java.util.stream.IntStream;
  * earlier ones, so that commits have only one to look at.
  */
 final class Orphans {
-    private static final int NOTES_PER_ROUND = 8;
+    /** A round writes three log entries, so it takes in many small notes, such as those of a Spark job's tasks. */
+    private static final int NOTES_PER_ROUND = 1_000;
+
+    private static final int PATHS_PER_ROUND = 8_000;
 
     private final TableLog table;
     private final Storage storage;
@@ -43,20 +47,23 @@ final class Orphans {
 
     /** Hands {@code delete} the files that may go, a batch at a time. A dry run leaves the log and the notes alone. */
     void run(boolean dryRun, Consumer<List<String>> delete) {
-        for (List<String> overdue = notes.overdue("", NOTES_PER_ROUND);
-                !overdue.isEmpty();
-                overdue = notes.overdue(overdue.get(overdue.size() - 1), NOTES_PER_ROUND)) {
-            round(overdue, dryRun, delete);
-            if (!dryRun) {
-                dataFiles.delete(overdue);
+        List<String> overdue = notes.overdue("", NOTES_PER_ROUND);
+        while (!overdue.isEmpty()) {
+            TableState state = table.current();
+            Set<String> noted = new HashSet<>();
+            int taken = 0;
+            while (taken < overdue.size() && noted.size() < PATHS_PER_ROUND) {
+                noted.addAll(notes.pathsIn(overdue.get(taken++), state.id()));
             }
+            round(noted, state, dryRun, delete);
+            if (!dryRun) {
+                dataFiles.delete(overdue.subList(0, taken));
+            }
+            overdue = notes.overdue(overdue.get(taken - 1), NOTES_PER_ROUND);
         }
     }
 
-    private void round(List<String> overdue, boolean dryRun, Consumer<List<String>> delete) {
-        TableState state = table.current();
-        Set<String> noted = new HashSet<>();
-        overdue.forEach(note -> noted.addAll(notes.pathsIn(note, state.id())));
+    private void round(Set<String> noted, TableState state, boolean dryRun, Consumer<List<String>> delete) {
         if (noted.isEmpty()) {
             return;
         }
@@ -110,11 +117,11 @@ final class Orphans {
         }
     }
 
-    private static List<String> pathsOf(MaskedRun run) {
+    private List<String> pathsOf(MaskedRun run) {
         List<String> paths = new ArrayList<>();
         for (KeyMerge entries = new KeyMerge(List.of(run), 1 << 16); entries.advance(); ) {
             paths.add(entries.cursor().path());
         }
-        return paths;
+        return LinkedFolders.leaveOut(paths, dataFiles);
     }
 }

@@ -18,6 +18,7 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.vacuum.DeadFiles;
+import dev.ledgerline.core.vacuum.LinkedFolders;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -171,7 +172,8 @@ public final class Vacuum {
             flush(batch);
         }
 
-        private void flush(List<String> paths) {
+        private void flush(List<String> dead) {
+            List<String> paths = LinkedFolders.leaveOut(dead, dataFiles);
             if (!dryRun) {
                 deleteSideBySide(paths.stream().filter(Vacuum::isDataFile).toList());
             }

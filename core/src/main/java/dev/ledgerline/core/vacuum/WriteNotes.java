@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The notes in which a writer lists its data files before it stores them, so that vacuum can find them if the writer
@@ -21,8 +23,10 @@ public final class WriteNotes {
     /** A writer that is slower than this may lose its files, and its commit is then refused. */
     public static final Duration PATIENCE = Duration.ofDays(1);
 
+    public static final int PATHS_PER_NOTE = 1_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(WriteNotes.class);
     private static final String PREFIX = "_staging/write-";
-    private static final int PATHS_PER_NOTE = 1_000;
 
     private final Store folder;
     private final Platform platform;
@@ -35,7 +39,7 @@ public final class WriteNotes {
         this.platform = platform;
     }
 
-    /** Returns the names of the new notes. The writer deletes them once its files are committed or deleted. */
+    /** Returns the names of the new notes. */
     public List<String> write(String tableId, List<String> paths) {
         List<String> names = new ArrayList<>();
         for (int from = 0; from < paths.size(); from += PATHS_PER_NOTE) {
@@ -45,6 +49,15 @@ public final class WriteNotes {
             names.add(name);
         }
         return names;
+    }
+
+    /** For a writer whose files are committed or deleted. Never fails, since vacuum deletes a note that is left. */
+    public void withdraw(List<String> names) {
+        try {
+            folder.delete(names);
+        } catch (LedgerlineException e) {
+            LOG.warn("A note is left for vacuum to delete: {}", e.detail());
+        }
     }
 
     /** The oldest notes after {@code startAfter} whose writers have had their time. */

@@ -139,6 +139,17 @@ class OrphansTest {
         assertThat(folder.list("", "_ledgerline/~", 10)).isEmpty();
     }
 
+    @Test
+    void manySmallNotesShareARound() {
+        IntStream.range(0, 1_200).forEach(task -> noteAndStore("orphan-" + task));
+        outwaitTheWriter();
+        long before = writer.table().log().current().slot();
+
+        assertThat(deletedBy(vacuum, false).stream().distinct()).hasSize(1_200);
+        assertThat(writer.table().log().current().slot() - before).isLessThan(20);
+        assertThat(folder.list("", "_ledgerline/~", 10)).isEmpty();
+    }
+
     private void assertLateCommitIsRefused() {
         assertRefused(ErrorCode.CONFLICT, () -> writer.send(LATE, CommitOptions.NONE));
     }

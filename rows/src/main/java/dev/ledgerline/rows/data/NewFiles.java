@@ -5,23 +5,20 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Data files between being stored and being committed. Until their fate is known, a note lets vacuum find them. */
 public final class NewFiles {
-    private static final Logger LOG = LoggerFactory.getLogger(NewFiles.class);
-
     private final TableFolder folder;
     private final List<DataFile> entries;
-    private final List<String> notes;
+    private final WriteNotes notes;
+    private final List<String> noteNames;
 
     /** Notes the files, and stores them. */
     public NewFiles(TableFolder folder, String tableId, List<LocalFile> written) {
         this.folder = folder;
         entries = LocalFile.entries(written);
-        notes = new WriteNotes(folder.store(), Platform.system())
-                .write(tableId, entries.stream().map(DataFile::path).toList());
+        notes = new WriteNotes(folder.store(), Platform.system());
+        noteNames = notes.write(tableId, entries.stream().map(DataFile::path).toList());
         folder.publish(written);
     }
 
@@ -31,17 +28,13 @@ public final class NewFiles {
 
     /** To be called once the files are committed. */
     public void keep() {
-        try {
-            folder.store().delete(notes);
-        } catch (LedgerlineException e) {
-            LOG.warn("A note is left for vacuum to delete: {}", e.detail());
-        }
+        notes.withdraw(noteNames);
     }
 
     /** Deletes the files, which no version lists. */
     public void discard() {
         folder.discard(entries);
-        folder.store().delete(notes);
+        notes.withdraw(noteNames);
     }
 
     /** Deletes the files of a commit that failed, unless the failure leaves open whether it happened. */
