@@ -93,3 +93,5 @@ coincidence in Iceberg: a release whose generic reader decrypts but still ignore
 
 A file is marked only if a selected column is affected, so scans that were right keep working. Each run's remembered rows
 are therefore grouped by the columns that are out of place, and a page's token carries the selected columns as bits.
+
+The Spark connector now stores partition columns in its files, as `append` does, so its new files have no gap.

@@ -15,20 +15,20 @@ import org.apache.spark.api.java.function.Function;
 import org.apache.spark.sql.SparkSession;
 
 /** Makes one version of the runs that executors wrote. Runs on the driver. */
-record Commit(TableRef table, Effect effect, List<Change> written) {
+record Commit(TableRef table, Effect effect, List<Handle> written) {
     /** Well within what a coordinator takes in one commit, and few enough for plans to stay quick until compaction. */
     private static final int MOST_RUNS = 256;
 
     private static final int FOLD_FAN_IN = 32;
 
     void apply(CommitOptions options) {
-        Change change =
-                folded(Stream.concat(written.stream(), removals().stream()).toList());
+        Change change = folded(Stream.concat(written.stream().map(Handle::change), removals().stream())
+                .toList());
         if (change.addCount() + change.removeCount() == 0) {
             return;
         }
         if (isReplayed(options)) {
-            new TableStore(table).discard(change);
+            new TableStore(table).discard(written);
             return;
         }
         String author = SparkSession.active().sparkContext().sparkUser();
@@ -40,10 +40,11 @@ record Commit(TableRef table, Effect effect, List<Change> written) {
         } catch (Refusal refusal) {
             // After any other failure the commit may yet land, and would need its files.
             if (refusal.code() == ErrorCode.CONFLICT && !refusal.followsLostReply()) {
-                new TableStore(table).discard(change);
+                new TableStore(table).discard(written);
             }
             throw refusal;
         }
+        new TableStore(table).withdraw(Handle.notes(written));
     }
 
     /** The coordinator is what makes an epoch count once. Asking first only spares the store some unused files. */

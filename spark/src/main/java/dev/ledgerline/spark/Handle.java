@@ -7,14 +7,20 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.jspecify.annotations.Nullable;
 
-/** What a task tells the driver: the names of its runs, in a few kilobytes at most. */
+/** What a task tells the driver: the names of its runs, in a few kilobytes at most, and of its notes for vacuum. */
 final class Handle implements WriterCommitMessage {
-    private static final long serialVersionUID = 1;
+    private static final long serialVersionUID = 2;
 
     private final byte[] bytes;
+    private final String[] notes;
 
     Handle(Change change) {
-        bytes = change.toBytes();
+        this(change, List.of());
+    }
+
+    Handle(Change change, List<String> notes) {
+        this.bytes = change.toBytes();
+        this.notes = notes.toArray(String[]::new);
     }
 
     Change change() {
@@ -22,10 +28,14 @@ final class Handle implements WriterCommitMessage {
     }
 
     /** Tasks that failed have no result. */
-    static List<Change> changes(@Nullable WriterCommitMessage[] results) {
+    static List<Handle> among(@Nullable WriterCommitMessage[] results) {
         return Stream.of(results)
                 .filter(Objects::nonNull)
-                .map(result -> ((Handle) result).change())
+                .map(Handle.class::cast)
                 .toList();
+    }
+
+    static List<String> notes(List<Handle> handles) {
+        return handles.stream().flatMap(handle -> Stream.of(handle.notes)).toList();
     }
 }

@@ -6,7 +6,7 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
-/** A table's columns, and which of them live in the log rather than in its files. */
+/** A table's columns, and which of them are read from the log rather than from its files. */
 record Layout(StructType schema, List<String> partitionBy) implements Serializable {
 
     StructType partitionSchema() {
@@ -20,6 +20,11 @@ record Layout(StructType schema, List<String> partitionBy) implements Serializab
     /** The columns as Parquet files name them. */
     StructType fileSchema() {
         return Schemas.physical(dataSchema(), schema);
+    }
+
+    /** New files hold their partition columns too, so that a reader which goes by position meets no gap. */
+    StructType writtenSchema() {
+        return Schemas.physical(schema, schema);
     }
 
     boolean hasColumnMapping() {

@@ -2,7 +2,6 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.sort.Change;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -118,14 +117,14 @@ final class LedgerlineWrite implements SupportsOverwrite, RequiresDistributionAn
         @Override
         public void commit(WriterCommitMessage[] results) {
             triedEpoch = 0L;
-            new Commit(table.ref(), effect.get(), Handle.changes(results)).apply(CommitOptions.NONE);
+            new Commit(table.ref(), effect.get(), Handle.among(results)).apply(CommitOptions.NONE);
         }
 
         @Override
         public void commit(long epoch, WriterCommitMessage[] results) {
             triedEpoch = epoch;
             // A streaming query keeps its id in its checkpoint, across restarts.
-            new Commit(table.ref(), Effect.append(), Handle.changes(results))
+            new Commit(table.ref(), Effect.append(), Handle.among(results))
                     .apply(CommitOptions.NONE.withEpoch("spark-" + info.queryId(), epoch));
         }
 
@@ -137,7 +136,7 @@ final class LedgerlineWrite implements SupportsOverwrite, RequiresDistributionAn
         @Override
         public void abort(long epoch, WriterCommitMessage[] results) {
             if (!Objects.equals(triedEpoch, epoch)) {
-                new TableStore(table.ref()).discard(Change.concat(Handle.changes(results)));
+                new TableStore(table.ref()).discard(Handle.among(results));
             }
         }
     }

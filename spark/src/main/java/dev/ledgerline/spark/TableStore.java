@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.platform.Cores.Priority;
+import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.MaskedRun;
@@ -15,6 +16,7 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Stores;
+import dev.ledgerline.core.vacuum.WriteNotes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,11 +42,22 @@ final class TableStore {
     private final TableRef table;
     private final Store folder;
     private final Runs runs;
+    private final WriteNotes notes;
 
     TableStore(TableRef table) {
         this.table = table;
         this.folder = Stores.open(table.location());
         this.runs = new Runs(folder.under(Storage.FOLDER), Shared.RESOURCES);
+        this.notes = new WriteNotes(folder, Platform.system());
+    }
+
+    /** Lets vacuum find files that are about to be stored, should they never be committed. Returns the notes' names. */
+    List<String> note(List<String> paths) {
+        return notes.write(table.id(), paths);
+    }
+
+    void withdraw(List<String> noteNames) {
+        notes.withdraw(noteNames);
     }
 
     /** Copies a data file in, durably. */
@@ -90,8 +103,9 @@ final class TableStore {
                 .toList();
     }
 
-    /** Deletes the data files of a change that will never be committed. Coordinators clear its runs away. */
-    void discard(Change change) {
+    /** Deletes the data files and notes of tasks that will never be committed. Coordinators clear their runs away. */
+    void discard(List<Handle> tasks) {
+        Change change = Change.concat(tasks.stream().map(Handle::change).toList());
         List<String> paths = new ArrayList<>();
         for (RunRef run : change.adds()) {
             EntryCursor entries = runs.open(run).entries();
@@ -104,5 +118,6 @@ final class TableStore {
             }
         }
         delete(paths);
+        withdraw(Handle.notes(tasks));
     }
 }

@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.vacuum.WriteNotes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.sql.catalyst.ProjectingInternalRow;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -30,19 +30,27 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Writes one task's rows, which come sorted by partition. Each file is written on local disk, where its footer is cheap
- * to read, and then copied into the store.
+ * to read, and then copied into the store. Small files wait there for more, so that they share one note for vacuum.
  */
 final class TaskWriter implements DataWriter<InternalRow> {
     /** Partition folders are a courtesy to people, and are left out where they would make a name too long. */
     private static final int LONGEST_FOLDER_BYTES = 250;
 
+    private static final long MOST_WAITING_BYTES = 64 << 20;
+
     private final TaskWriters settings;
     private final TableStore store;
     private final StructType partitionSchema;
     private final UnsafeProjection partitionOf;
-    private final ProjectingInternalRow data;
-    private final Path local = Path.of(Utils.getLocalDir(SparkEnv.get().conf()), "ledgerline-" + UUID.randomUUID());
+    private final String localPrefix =
+            Utils.getLocalDir(SparkEnv.get().conf()) + "/ledgerline-" + UUID.randomUUID() + "-";
     private final List<DataFile> written = new ArrayList<>();
+    private final List<String> notes = new ArrayList<>();
+
+    /** How many of the written files are in the store. The others wait on local disk. */
+    private int stored;
+
+    private long waitingBytes;
     private @Nullable OutputWriter file;
     private @Nullable UnsafeRow partition;
     private Map<String, @Nullable String> partitionValues = Map.of();
@@ -50,7 +58,6 @@ final class TaskWriter implements DataWriter<InternalRow> {
 
     TaskWriter(TaskWriters settings) {
         StructType schema = settings.layout().schema();
-        StructType dataSchema = settings.layout().dataSchema();
         this.settings = settings;
         this.store = new TableStore(settings.table());
         this.partitionSchema = settings.layout().partitionSchema();
@@ -59,11 +66,6 @@ final class TaskWriter implements DataWriter<InternalRow> {
                 .toList();
         this.partitionOf =
                 UnsafeProjection.create(CollectionConverters.asScala(keys).toSeq());
-        List<Object> stored = Stream.of(dataSchema.fieldNames())
-                .<Object>map(schema::fieldIndex)
-                .toList();
-        this.data = new ProjectingInternalRow(
-                dataSchema, CollectionConverters.asScala(stored).toIndexedSeq());
     }
 
     @Override
@@ -74,8 +76,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
             finishFile();
             out = startFile(key);
         }
-        data.project(row);
-        out.write(data);
+        out.write(row);
         rows++;
     }
 
@@ -87,7 +88,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
             partitionValues.put(column.name(), PartitionText.format(key.get(i, column.dataType()), column));
         }
         rows = 0;
-        file = settings.open(local);
+        file = settings.open(local(written.size()));
         return file;
     }
 
@@ -95,12 +96,32 @@ final class TaskWriter implements DataWriter<InternalRow> {
         if (!closeFile()) {
             return;
         }
+        Path local = local(written.size());
+        long size = Files.size(local);
         String path = folder() + "part-" + UUID.randomUUID() + ".parquet";
         String stats = FooterStats.read(local, settings.layout().dataSchema());
-        written.add(
-                new DataFile(path, Files.size(local), System.currentTimeMillis(), partitionValues, stats, true, null));
-        store.put(path, local);
-        Files.delete(local);
+        written.add(new DataFile(path, size, System.currentTimeMillis(), partitionValues, stats, true, null));
+        waitingBytes += size;
+        if (waitingBytes >= MOST_WAITING_BYTES || written.size() - stored == WriteNotes.PATHS_PER_NOTE) {
+            storeWaiting();
+        }
+    }
+
+    private void storeWaiting() throws IOException {
+        notes.addAll(store.note(pathsFrom(stored)));
+        for (; stored < written.size(); stored++) {
+            store.put(written.get(stored).path(), local(stored));
+            Files.delete(local(stored));
+        }
+        waitingBytes = 0;
+    }
+
+    private List<String> pathsFrom(int first) {
+        return written.stream().skip(first).map(DataFile::path).toList();
+    }
+
+    private Path local(int number) {
+        return Path.of(localPrefix + number);
     }
 
     private boolean closeFile() {
@@ -129,13 +150,16 @@ final class TaskWriter implements DataWriter<InternalRow> {
         if (written.isEmpty()) {
             return new Handle(Change.EMPTY);
         }
-        return store.record(change -> written.forEach(add ->
+        storeWaiting();
+        Handle runs = store.record(change -> written.forEach(add ->
                 change.add(add.path(), add.size(), add.modificationTime(), add.partitionValues(), add.stats(), true)));
+        return new Handle(runs.change(), notes);
     }
 
     @Override
     public void abort() {
-        store.delete(written.stream().map(DataFile::path).toList());
+        store.delete(pathsFrom(0));
+        store.withdraw(notes);
     }
 
     @Override
@@ -143,7 +167,9 @@ final class TaskWriter implements DataWriter<InternalRow> {
         try {
             closeFile();
         } finally {
-            Files.deleteIfExists(local);
+            for (int number = stored; number <= written.size(); number++) {
+                Files.deleteIfExists(local(number));
+            }
         }
     }
 }

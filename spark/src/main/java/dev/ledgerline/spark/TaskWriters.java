@@ -42,7 +42,7 @@ record TaskWriters(
         ParquetOptions parquetOptions = new ParquetOptions(
                 scala.collection.immutable.Map.from(CollectionConverters.asScala(options.asCaseSensitiveMap())),
                 settings);
-        OutputWriterFactory parquet = ParquetUtils.prepareWrite(settings, job, layout.fileSchema(), parquetOptions);
+        OutputWriterFactory parquet = ParquetUtils.prepareWrite(settings, job, layout.writtenSchema(), parquetOptions);
         StoreFileSystem.register(job.getConfiguration());
         long rowsPerFile = options.getLong("maxRecordsPerFile", settings.maxRecordsPerFile());
         return new TaskWriters(
@@ -78,6 +78,6 @@ record TaskWriters(
         SQLConf settings = new SQLConf();
         settings.setConfString(SQLConf.PARQUET_REBASE_MODE_IN_WRITE().key(), "CORRECTED");
         return SQLConf.withExistingConf(
-                settings, () -> parquet.newInstance(local.toString(), layout.fileSchema(), context));
+                settings, () -> parquet.newInstance(local.toString(), layout.writtenSchema(), context));
     }
 }

@@ -19,10 +19,14 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.spark.Partition;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.internal.SessionState;
 import org.apache.spark.sql.streaming.Trigger;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.apache.spark.util.SizeEstimator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,6 +161,45 @@ class ConnectorTest extends OnSpark {
                 .hasStackTraceContaining("'part' holds a value that is empty");
 
         assertThat(client.table("strict").describe().version()).isZero();
+    }
+
+    @Test
+    void vacuumDeletesTheFilesOfATaskWhoseDriverNeverCommits() throws Exception {
+        sql(
+                "CREATE TABLE ledger.lost (id BIGINT, part INT) PARTITIONED BY (part)",
+                "INSERT INTO ledger.lost VALUES (1, 1)");
+        Path staging = Path.of(client.table("lost").describe().location(), "_staging");
+        assertThat(staging.toFile().list()).isNullOrEmpty();
+
+        TableCatalog catalog =
+                (TableCatalog) spark.sessionState().catalogManager().catalog("ledger");
+        LedgerlineTable table = (LedgerlineTable) catalog.loadTable(Identifier.of(new String[0], "lost"));
+        try (TaskWriter task = new TaskWriter(TaskWriters.of(table, CaseInsensitiveStringMap.empty()))) {
+            for (int part = 0; part < 3; part++) {
+                task.write(new GenericInternalRow(new Object[] {7L, part}));
+            }
+            task.commit();
+        }
+        assertThat(filesOnDisk("lost")).isEqualTo(4);
+        String[] notes = staging.toFile().list();
+        assertThat(notes).hasSize(1);
+        Files.move(staging.resolve(notes[0]), staging.resolve(notes[0].replaceFirst("\\d{15}", "0".repeat(15))));
+
+        assertThat(client.table("lost").vacuum(false, path -> {}).files()).isEqualTo(3);
+        assertThat(filesOnDisk("lost")).isOne();
+        assertThat(number("SELECT sum(id) FROM ledger.lost")).isOne();
+    }
+
+    @Test
+    void filesHoldEveryColumnAtItsPositionInTheTable() {
+        sql(
+                "CREATE TABLE ledger.whole (a BIGINT, part INT, b STRING) PARTITIONED BY (part)",
+                "INSERT INTO ledger.whole VALUES (1, 2, 'x')");
+        sql("UPDATE ledger.whole SET a = 3");
+
+        String file = client.table("whole").describe().location() + "/"
+                + paths("whole", "a = 3").get(0);
+        assertThat(rows("SELECT * FROM parquet.`" + file + "`")).containsExactly("{\"a\":3,\"part\":2,\"b\":\"x\"}");
     }
 
     @Test
