@@ -12,6 +12,7 @@ import dev.ledgerline.command.Progress;
 import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.Resources;
@@ -24,8 +25,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Writes a whole synthetic table: its {@link Windows} in parallel, then their commits in order, ending now. */
 public final class Synthesizer {
@@ -35,7 +38,10 @@ public final class Synthesizer {
     /** A generator's batch, and a run writer with the part that it is building. */
     private static final long WRITER_BYTES = 192L << 20;
 
-    private record WindowRuns(List<RunRef> adds, List<RunRef> deadRows, List<RunRef> dropped) {}
+    private record WindowRuns(
+            List<RunRef> adds, List<RunRef> deadRows, List<Rows> deadPositions, List<RunRef> dropped) {
+        static final WindowRuns NONE = new WindowRuns(List.of(), List.of(), List.of(), List.of());
+    }
 
     private final Shipments table;
     private final Windows windows;
@@ -65,38 +71,47 @@ public final class Synthesizer {
     private void write(Store root, String name, Duration retention, Resources resources) {
         TableSeeder seeder = TableSeeder.create(
                 root, resources, name, table.spec().definition().withRetention(retention), createdAt);
-        // A cached copy of every column would fill the local disk, and only the paths are read again.
+        // Without a cache, which would fill the local disk with what is not read again.
         Runs runs = new Runs(Stores.open(root.location()).under(name).under(Storage.FOLDER), resources);
         long bornSlot = seeder.bornSlot();
-        try (Threads threads = new Threads("synth", threadCount())) {
+        try (Threads threads = new Threads("synth", threadCount(root))) {
             List<Future<WindowRuns>> written = windows.all().stream()
                     .map(window ->
                             threads.submit(() -> writeRuns(window, new RunGenerator(table, runs, bornSlot, progress))))
                     .toList();
-            List<RunRef> deadRows = List.of();
+            WindowRuns previous = WindowRuns.NONE;
             for (int index = 0; index < written.size(); index++) {
                 WindowRuns next = Threads.await(written.get(index));
-                List<RunRef> removes = Stream.concat(deadRows.stream(), next.dropped().stream())
-                        .toList();
-                commit(next.adds(), removes, windows.all().get(index).to(), seeder);
-                deadRows = next.deadRows();
+                commit(previous, next, windows.all().get(index).to(), seeder);
+                previous = next;
             }
-            commit(List.of(), deadRows, table.spec().rows(), seeder);
+            commit(previous, WindowRuns.NONE, table.spec().rows(), seeder);
         }
         seeder.finish();
     }
 
-    private void commit(List<RunRef> adds, List<RunRef> removes, long position, TableSeeder seeder) {
+    private void commit(WindowRuns previous, WindowRuns next, long position, TableSeeder seeder) {
         Instant time = createdAt.plusMillis(table.arrivals().arrivalMillis(position) - Arrivals.START_MILLIS);
-        seeder.commit(new Change(adds, removes, true, Hashes.of(table.spec().seed(), position)), time);
+        List<RunRef> removes = Stream.concat(previous.deadRows().stream(), next.dropped().stream())
+                .toList();
+        seeder.commit(
+                new Change(next.adds(), removes, true, Hashes.of(table.spec().seed(), position)),
+                previous.deadPositions(),
+                time);
     }
 
     private WindowRuns writeRuns(Window window, RunGenerator generator) {
         List<RunRef> dropped = generator.removes(sorted(droppedFiles(window)));
         long[] files = sorted(LongStream.range(window.from(), window.to()));
+        List<RunRef> adds = generator.adds(files);
+        int[] dead = IntStream.range(0, files.length)
+                .filter(row -> table.isDeadRow(files[row]))
+                .toArray();
         return new WindowRuns(
-                generator.adds(files),
-                generator.removes(Arrays.stream(files).filter(table::isDeadRow).toArray()),
+                adds,
+                generator.removes(
+                        Arrays.stream(dead).mapToLong(row -> files[row]).toArray()),
+                dead.length == 0 ? List.of() : List.of(new Rows(adds.get(0).id(), RoaringBitmap.bitmapOf(dead))),
                 dropped);
     }
 
@@ -110,13 +125,14 @@ public final class Synthesizer {
         return PathOrder.sorted(numbers.toArray(), table.names());
     }
 
-    /** One for each core, or as many as half the heap holds. */
-    private int threadCount() {
+    /** One for each core, and another while that waits for a remote store; or as many as half the heap holds. */
+    private int threadCount(Store store) {
         long mostFiles = windows.all().stream()
                 .mapToLong(window -> Math.max(window.to() - window.from(), window.droppedFiles()))
                 .max()
                 .orElseThrow();
         long fitting = Runtime.getRuntime().maxMemory() / 2 / (WRITER_BYTES + mostFiles * PathOrder.BYTES_PER_FILE);
-        return (int) Math.max(1, Math.min(fitting, Runtime.getRuntime().availableProcessors()));
+        return (int) Math.max(
+                1, Math.min(fitting, Runtime.getRuntime().availableProcessors() * (store.isRemote() ? 2L : 1L)));
     }
 }

@@ -2,14 +2,18 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.commit.CommitRequest;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.platform.Platform;
-import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.upkeep.Compactor;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.locks.Lock;
 
 /** Writes a new table's history straight into a store, at the times that its caller gives. Not thread-safe. */
@@ -32,25 +36,33 @@ public final class TableSeeder {
         return new TableSeeder(clock, ledger, ledger.create(name, definition));
     }
 
-    /** Where to write the runs of the commits. */
-    public Runs runs() {
-        return table.log().storage().runs();
-    }
-
-    /** The slot to write those runs with. */
+    /** The slot to write the runs of the commits with. */
     public long bornSlot() {
         return table.log().head().peek().slot();
     }
 
     /**
-     * Resolves and logs a change like any commit, and returns its version. It may also remove paths that the history
-     * never added, which stand for files that compaction has long since dropped.
+     * Logs a change as the next version. Nothing is looked up: the caller says which live rows it ends. It may also remove
+     * paths that the history never added, which stand for files that compaction has long since dropped.
      */
-    public long commit(Change change, Instant time) {
+    public void commit(Change change, List<Rows> killed, Instant time) {
         clock.nowMillis = time.toEpochMilli();
-        long version = table.adopt(change, CommitOptions.NONE);
+        TableLog log = table.log();
+        CommitRequest request = CommitRequest.of(log.current().id(), change, CommitOptions.NONE, clock);
+        log.sequencer()
+                .submit(draft -> List.of(new Entry.Commit(
+                        draft.version() + 1,
+                        Math.max(clock.nowMillis, draft.timeMillis()),
+                        "commit",
+                        null,
+                        change,
+                        killed,
+                        request.key(),
+                        false,
+                        null,
+                        null,
+                        null)));
         table.chores().checkpoint();
-        return version;
     }
 
     /** Writes a checkpoint, as a running coordinator would have left it, and hands the table over. */
