@@ -71,12 +71,17 @@ final class Warmer {
         return worked || cold.isPresent();
     }
 
+    /** Whether a live run's paths and filters have been fetched. For any thread. */
+    boolean isWarm(RunId run) {
+        return fetched.contains(run);
+    }
+
     /** The rows, dead or alive, of the runs whose paths have yet to be fetched, or found no room. */
     long coldRows(TableState state) {
         return isTooLargeForThePageCache(state)
                 ? 0
                 : storedRuns(state).stream()
-                        .filter(run -> !fetched.contains(run.id()))
+                        .filter(run -> !isWarm(run.id()))
                         .mapToLong(RunRef::rows)
                         .sum();
     }
