@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
             GrowCommand.class,
             FleetCommands.Reset.class,
             FleetCommands.Rewind.class,
+            FleetCommands.ServeClock.class,
             FleetCommands.Drive.class,
             FleetCommands.Summarize.class
         })

@@ -3,10 +3,12 @@ package dev.ledgerline.bench.command;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.bench.Lines;
 import dev.ledgerline.bench.history.History;
+import dev.ledgerline.bench.history.RealTime;
 import dev.ledgerline.bench.history.Recovery;
 import dev.ledgerline.bench.history.Report;
 import dev.ledgerline.bench.history.Window;
 import dev.ledgerline.bench.load.Baseline;
+import dev.ledgerline.bench.load.Clock;
 import dev.ledgerline.bench.load.Fleet;
 import dev.ledgerline.bench.load.LoadGenerator;
 import dev.ledgerline.bench.load.Session;
@@ -17,6 +19,9 @@ import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.CoordinatorOptions;
 import dev.ledgerline.command.StoreOption;
 import dev.ledgerline.core.store.Stores;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,6 +34,9 @@ import picocli.CommandLine.Parameters;
 
 /** The steps of a run from many machines, against coordinators that are already running. */
 final class FleetCommands {
+    private static final int MOST_SHARDS_WAITING = 4_096;
+    private static final Duration ASSUMED_SKEW = Duration.ofSeconds(1);
+
     private FleetCommands() {}
 
     @Command(sortOptions = false, abbreviateSynopsis = true, usageHelpWidth = 120)
@@ -73,6 +81,29 @@ final class FleetCommands {
         }
     }
 
+    @Command(name = "clock", description = "Tell the shards of a run the time, until stopped.")
+    static final class ServeClock extends ReportingCommand {
+        @Option(
+                names = "--listen",
+                paramLabel = "HOST:PORT",
+                required = true,
+                converter = Address.class,
+                description = "Where the shards reach it.")
+        private InetSocketAddress address = new InetSocketAddress(0);
+
+        @Override
+        public Integer call() {
+            try (ServerSocket listener = new ServerSocket()) {
+                listener.bind(address, MOST_SHARDS_WAITING);
+                Lines.print(out(), "Listening on port %d", listener.getLocalPort());
+                Clock.serve(listener);
+                return 0;
+            } catch (IOException e) {
+                throw LedgerlineException.badRequest("Cannot listen on " + address + ": " + e.getMessage());
+            }
+        }
+    }
+
     @Command(
             name = "drive",
             description = {
@@ -114,6 +145,13 @@ final class FleetCommands {
                 description = "Continue from the last run, given any one of its histories.")
         private @Nullable Path after;
 
+        @Option(
+                names = "--clock",
+                paramLabel = "HOST:PORT",
+                converter = Address.class,
+                description = "Go by this `bench clock` instead of the machine's.")
+        private @Nullable InetSocketAddress clock;
+
         @Mixin
         private LoadOptions load = new LoadOptions(LoadCommands.MAIN_JOB);
 
@@ -141,7 +179,8 @@ final class FleetCommands {
                 Lines.toFile(history, emptyForNow -> {});
                 session.history().writeTo(history);
                 try {
-                    new Report(LoadGenerator.run(session, mine, start)).printFigures(out());
+                    new Report(LoadGenerator.run(session, mine, start, clock == null ? null : new Clock(clock)))
+                            .printFigures(out());
                 } finally {
                     session.history().writeTo(history);
                 }
@@ -180,12 +219,12 @@ final class FleetCommands {
         @Option(
                 names = "--clock-skew",
                 paramLabel = "MILLISECONDS",
-                description = "The most by which the shards' clocks differed (default: ${DEFAULT-VALUE}).")
-        private long clockSkewMillis = 1_000;
+                description = "The most by which the shards' clocks differed (default: as they measured, or 1000).")
+        private @Nullable Long clockSkewMillis;
 
         @Override
         public Integer call() {
-            if (clockSkewMillis < 0) {
+            if (clockSkewMillis != null && clockSkewMillis < 0) {
                 throw LedgerlineException.badRequest("--clock-skew must not be negative.");
             }
             List<Window> asked = windows.stream().map(Window::parse).toList();
@@ -198,7 +237,11 @@ final class FleetCommands {
             if (timeline != null) {
                 Lines.toFile(timeline, report::printTimeline);
             }
-            return exitCode(report.printVerdict(out(), Duration.ofMillis(clockSkewMillis)));
+            return exitCode(report.printVerdict(
+                    out(),
+                    clockSkewMillis == null
+                            ? RealTime.measuredSkew(history).orElse(ASSUMED_SKEW)
+                            : Duration.ofMillis(clockSkewMillis)));
         }
     }
 }

@@ -45,7 +45,7 @@ public record Observation(
     }
 
     boolean isUnanswered() {
-        return !succeeded() && !type.isStoreProbe();
+        return !succeeded() && !type.isProbe();
     }
 
     /** Whether this is a write whose version is known, from its own answer or from its repeat's. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Holds the histories of several load generators against each other. Each knows only the versions that it has seen
@@ -11,6 +12,22 @@ import java.util.List;
  */
 public final class RealTime {
     private RealTime() {}
+
+    /** The most by which two shards' times differed, if they read a common clock and none failed to. */
+    public static Optional<Duration> measuredSkew(History history) {
+        List<Observation> readings = history.observations().stream()
+                .filter(seen -> seen.type() == RequestClass.CLOCK)
+                .toList();
+        if (readings.isEmpty() || !readings.stream().allMatch(Observation::succeeded)) {
+            return Optional.empty();
+        }
+        long micros = readings.stream()
+                .map(Observation::waitMicros)
+                .sorted(Comparator.reverseOrder())
+                .limit(2)
+                .reduce(0L, Long::sum);
+        return Optional.of(Duration.ofNanos(micros * 1_000));
+    }
 
     /**
      * Describes each answer that is older than one which anybody had, more than {@code clockSkew} before it was due.

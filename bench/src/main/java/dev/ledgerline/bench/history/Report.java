@@ -77,6 +77,10 @@ public final class Report {
 
     /** The same for a history of several load generators, whose clocks differ by {@code clockSkew} at most. */
     public boolean printVerdict(PrintWriter out, Duration clockSkew) {
+        print(
+                out,
+                "Answers are held against those that any shard had %.1f ms before they were due.",
+                clockSkew.toNanos() / 1e6);
         List<String> problems = new ArrayList<>(RealTime.problems(history, clockSkew));
         problems.addAll(Checker.problems(history));
         return printVerdict(out, problems);
@@ -84,7 +88,7 @@ public final class Report {
 
     private boolean printVerdict(PrintWriter out, List<String> problems) {
         long requests = history.observations().stream()
-                .filter(seen -> !seen.type().isStoreProbe())
+                .filter(seen -> !seen.type().isProbe())
                 .count();
         if (problems.isEmpty()) {
             print(out, "All %,d answers are right.", requests);

@@ -20,14 +20,17 @@ public enum RequestClass {
     FINAL_CHECK,
     /** A small request straight to the store, which times its round trip. It has no version. */
     STORE_GET,
-    STORE_PUT;
+    STORE_PUT,
+    /** In place of a wait, this has the most by which its shard's times differed from the common clock's. */
+    CLOCK;
 
     public boolean isSmallPlan() {
         return compareTo(DAY_AND_COLUMN) <= 0;
     }
 
-    public boolean isStoreProbe() {
-        return this == STORE_GET || this == STORE_PUT;
+    /** Whether this measures the setting, and asks nothing of Ledgerline. */
+    boolean isProbe() {
+        return compareTo(STORE_GET) >= 0;
     }
 
     boolean isWrite() {
@@ -35,7 +38,7 @@ public enum RequestClass {
     }
 
     boolean namesItsVersion() {
-        return this == OLDER_VERSION || this == MERGE_TASK || isStoreProbe();
+        return this == OLDER_VERSION || this == MERGE_TASK || isProbe();
     }
 
     /** Whether a request for the newest version may get {@code version} once {@code known} has been seen. */

@@ -48,7 +48,7 @@ public record Window(String name, long fromMicros, long toMicros) {
     List<Observation> dueIn(History history) {
         return history.observations().stream()
                 .filter(seen -> seen.dueMicros() >= fromMicros && seen.dueMicros() < toMicros)
-                .filter(seen -> seen.type() != RequestClass.FINAL_CHECK)
+                .filter(seen -> seen.type() != RequestClass.FINAL_CHECK && seen.type() != RequestClass.CLOCK)
                 .toList();
     }
 

@@ -16,6 +16,7 @@ import dev.ledgerline.core.store.Stores;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one shard of a load from start to end. */
 public final class LoadGenerator {
@@ -24,8 +25,14 @@ public final class LoadGenerator {
     private LoadGenerator() {}
 
     public static History run(Session session, Fleet fleet, Instant start) {
+        return run(session, fleet, start, null);
+    }
+
+    /** @param clock the one that {@code start} goes by, if not this machine's */
+    public static History run(Session session, Fleet fleet, Instant start, @Nullable Clock clock) {
         LoadSettings settings = session.settings();
         requireMergesFit(session);
+        Clock.Reading reading = clock == null ? Clock.Reading.ofThisMachine() : clock.read();
         try (Resources resources = Resources.temporary(Runtime.getRuntime().maxMemory() / 2, SPILL_CAP_BYTES);
                 Threads threads = new Threads("load")) {
             boolean writesRuns = settings.merges() > 0
@@ -36,7 +43,7 @@ public final class LoadGenerator {
                     fleet.leads() && !settings.upload() && session.location().contains("://")
                             ? new StoreProbe(session, Stores.open(session.location()))
                             : null;
-            session.startAt(start);
+            session.startAt(reading.nanoTimeAt(start));
             Stream.of(
                             fleet.amongWriters().map(new Writers(session)::jobs).orElse(List.of()),
                             fleet.amongAnalysts()
@@ -49,6 +56,9 @@ public final class LoadGenerator {
                     .toList()
                     .forEach(Threads::await);
         } finally {
+            if (clock != null) {
+                session.compareWith(clock, reading);
+            }
             session.settle();
         }
         if (fleet.leads()) {

@@ -25,7 +25,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,8 +149,20 @@ public final class Session implements AutoCloseable {
     }
 
     /** Sets the moment from which requests are timed. */
-    void startAt(Instant start) {
-        startNanos = System.nanoTime() + Duration.between(Instant.now(), start).toNanos();
+    void startAt(long nanoTime) {
+        startNanos = nanoTime;
+    }
+
+    /** Records how far this session's times may be from the clock's, given the reading that it started by. */
+    void compareWith(Clock clock, Clock.Reading first) {
+        long errorMicros = 0;
+        String failure = null;
+        try {
+            errorMicros = first.errorUntil(clock.read()) / 1_000 + 1;
+        } catch (LedgerlineException e) {
+            failure = e.toString();
+        }
+        observations.add(new Observation(RequestClass.CLOCK, 0, null, 0, errorMicros, 0, 0, 0, null, 0, failure));
     }
 
     public long nowMicros() {

@@ -67,6 +67,15 @@ class ReportTest {
         assertThatThrownBy(() -> Window.parse("9-3")).hasMessageContaining("--window");
     }
 
+    @Test
+    void theSkewIsTheTwoWorstClocksTogetherUnlessOneIsUnknown() {
+        assertThat(RealTime.measuredSkew(history)).isEmpty();
+        List.of(3, 1, 2).forEach(error -> add(RequestClass.CLOCK, 0, error));
+        assertThat(RealTime.measuredSkew(history)).contains(Duration.ofMillis(5));
+        add(RequestClass.CLOCK, 0, -1);
+        assertThat(RealTime.measuredSkew(history)).isEmpty();
+    }
+
     /** A hundred requests a second. Times are in milliseconds, and a negative wait is a failure. */
     private void steady(RequestClass type, LongUnaryOperator wait) {
         for (long due = 0; due < 60_000; due += 10) {
