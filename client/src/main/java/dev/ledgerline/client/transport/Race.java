@@ -9,9 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The first goes on meanwhile, so a request that is slow everywhere loses nothing.
  */
 final class Race {
-    private static final Duration AVOID_SLOW_COORDINATOR = Duration.ofSeconds(2);
-
     private final Request request;
+    private final Hedging hedging;
     private final Thread caller = Thread.currentThread();
     private final Attempt first;
 
@@ -20,8 +19,9 @@ final class Race {
     private @Nullable Response hedgeReply;
     private boolean over;
 
-    Race(Endpoint endpoint, Request request) {
+    Race(Endpoint endpoint, Request request, Hedging hedging) {
         this.request = request;
+        this.hedging = hedging;
         this.first = new Attempt(endpoint, request, this);
     }
 
@@ -29,7 +29,19 @@ final class Race {
         return first;
     }
 
+    Hedging hedging() {
+        return hedging;
+    }
+
     Response run() throws IOException {
+        Response reply = firstReply();
+        if (request.isHedged() && reply.status() / 100 == 2) {
+            hedging.answeredAfter(System.nanoTime() - first.startedNanos());
+        }
+        return reply;
+    }
+
+    private Response firstReply() throws IOException {
         Response reply;
         try {
             reply = first.run();
@@ -81,7 +93,7 @@ final class Race {
     private void runHedge(Attempt attempt) {
         try {
             Response reply = attempt.run();
-            if (reply.status() >= 500 || !win(reply)) {
+            if (reply.status() >= 500 || !win(attempt, reply)) {
                 reply.close();
             }
         } catch (IOException lost) {
@@ -89,12 +101,17 @@ final class Race {
         }
     }
 
-    private synchronized boolean win(Response reply) {
+    private synchronized boolean win(Attempt attempt, Response reply) {
         if (over) {
             return false;
         }
         hedgeReply = reply;
-        first.endpoint().avoid(Standing.SLOW, AVOID_SLOW_COORDINATOR);
+        long now = System.nanoTime();
+        if (now - attempt.startedNanos() < attempt.startedNanos() - first.startedNanos()) {
+            hedging.refund();
+        }
+        // In proportion, so that a pause for garbage collection costs a coordinator little of its share.
+        first.endpoint().avoid(Standing.SLOW, Duration.ofNanos(2 * (now - first.startedNanos())));
         first.abort("another coordinator answered first");
         return true;
     }

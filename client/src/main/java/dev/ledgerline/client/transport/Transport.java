@@ -18,6 +18,8 @@ public final class Transport implements AutoCloseable {
     private final TransportSettings settings;
     private final Endpoints endpoints;
     private final Watchdog watchdog;
+    private final Hedging reads = Hedging.ofReads();
+    private final Hedging writes = Hedging.ofWrites();
     private volatile boolean contacted;
     private volatile boolean closed;
 
@@ -55,6 +57,10 @@ public final class Transport implements AutoCloseable {
     /** Names a cheap read that shows whether a coordinator is fit to serve this client again. */
     public void testFitnessWith(String path) {
         watchdog.testFitnessWith(path);
+    }
+
+    Hedging hedgingOf(Request request) {
+        return request.isWrite() ? writes : reads;
     }
 
     void noteSetback(LedgerlineException setback) {

@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
  *       aborted and so retried elsewhere.
  *   <li>So is one that the next request will go to, while none is in flight. A writer that commits every few seconds
  *       thus leaves a frozen coordinator in between, and has a connection to the next.
- *   <li>A small request that is still unanswered after a second is hedged.
+ *   <li>A small request that is unanswered for unusually long is {@linkplain Hedging hedged}.
  *   <li>An avoided coordinator is trusted again once it answers a real read promptly, so no caller is the test.
  *       There is at most one such read for each attempt of a caller's: thousands of mostly idle clients would otherwise
  *       keep a cluster overloaded with their tests alone.
@@ -33,7 +33,6 @@ final class Watchdog implements AutoCloseable {
     private static final long TICK_MILLIS = 50;
     private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long LONGEST_QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long HEDGE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PROBE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** With {@link #PROBE_NANOS}, less than the three seconds in which callers are to be served as before. */
@@ -119,11 +118,23 @@ final class Watchdog implements AutoCloseable {
     private void assist(Attempt attempt, Race race, long now) {
         if (race.isAbandoned()) {
             attempt.abort("the caller was interrupted");
-        } else if (now - attempt.startedNanos() > HEDGE_AFTER_NANOS && race.wantsHedge()) {
-            Endpoint other = endpoints.alternativeTo(Set.of(attempt.endpoint()));
-            if (other != null && hedges.tryAcquire()) {
-                help(race.hedgeAt(other), hedges::release);
+        } else if (race.wantsHedge()) {
+            long leftNanos = attempt.startedNanos() + race.hedging().delayNanos() - now;
+            if (leftNanos < TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS)) {
+                var unused = ticker.schedule(() -> hedge(race), leftNanos, TimeUnit.NANOSECONDS);
             }
+        }
+    }
+
+    private void hedge(Race race) {
+        Attempt first = race.first();
+        Endpoint other = race.wantsHedge() ? endpoints.alternativeTo(Set.of(first.endpoint())) : null;
+        if (other == null) {
+            return;
+        }
+        boolean isKnownToHelp = first.endpoint().standing() != Standing.TRUSTED && other.standing() == Standing.TRUSTED;
+        if ((isKnownToHelp || race.hedging().tryPay(System.nanoTime() - first.startedNanos())) && hedges.tryAcquire()) {
+            help(race.hedgeAt(other), hedges::release);
         }
     }
 
