@@ -112,6 +112,35 @@ class SlowClientsTest {
     }
 
     @Test
+    void aCrowdOfSmallCommitsBeyondTheBudgetWaitsAndIsServed() {
+        String table = served.create("crowd");
+        String body = adds(0, 250);
+        for (int i = 0; i < 400; i++) {
+            stall("POST " + table + "/commits", "Content-Length: " + body.length());
+        }
+        stalled.forEach(wire -> wire.send(body));
+
+        stalled.forEach(wire -> wire.reply().expect(200));
+    }
+
+    @Test
+    void followersOfChangesBeyondTheLimitGetBusyAndOtherWorkGoesOn() {
+        String table = served.create("followed");
+        double refusedBefore = served.metric("ledgerline_refusals_total{code=\"busy\"}");
+        for (int i = 0; i < 1200; i++) {
+            stall("GET " + table + "/changes?from=0&wait=60");
+            if (i % 100 == 0) {
+                served.get(table).expect(200);
+            }
+        }
+        Served.await("some are refused", () -> served.metric("ledgerline_refusals_total{code=\"busy\"}") > refusedBefore);
+        smallWorkGoesOn("beside_followers");
+
+        served.commit(table, adds(0, 1));
+        assertThat(stalled.stream().map(wire -> wire.reply().status())).containsOnly(200, 503);
+    }
+
+    @Test
     void aFloodOfStalledCommitsNeverPassesTheBudget() {
         String table = served.create("stalled");
         String most = adds(0, 2_500);

@@ -17,12 +17,11 @@ import java.util.List;
  * @param uploads large bodies of actions
  * @param heavy slow work that a job waits for: merges, splits, restores and long conditions
  * @param upkeep checkpoints, verification and vacuum on request
+ * @param lobby all requests in flight
  * @param headers the URLs and headers that are long, or have arrived only in part
  * @param bodies bytes that were received and not yet used
  * @param replies bytes that were produced and not yet sent
  * @param smallReplyBytes the size up to which a plan is finished before any of it is sent
- * @param inputBufferBytes how much is read from a connection at once. A request with a body keeps a buffer of this size
- *     until it is answered, however short the body is, and no budget counts it
  */
 public record Admission(
         Lane reads,
@@ -34,20 +33,21 @@ public record Admission(
         Lane uploads,
         Lane heavy,
         Lane upkeep,
+        Lobby lobby,
         BufferBudget headers,
         BufferBudget bodies,
         BufferBudget replies,
         int smallReplyBytes,
-        int inputBufferBytes,
         int maxConnections) {
 
     private static final Duration SHORT_WAIT = Duration.ofSeconds(10);
     private static final Duration LONG_WAIT = Duration.ofSeconds(60);
 
-    /** An idle connection takes about a sixth of this. */
+    /** An idle connection takes about an eighth of this. */
     private static final long HEAP_BYTES_PER_CONNECTION = 28 << 10;
 
-    private static final long SMALL_HEAP_BYTES = 256L << 20;
+    /** A request in flight takes about a tenth of this, half of it for the input buffer if it has a body. */
+    private static final long HEAP_BYTES_PER_REQUEST = 80 << 10;
 
     public static Admission forHeap(long heapBytes) {
         int writers = scaled(heapBytes, 5, 16, 256);
@@ -62,11 +62,11 @@ public record Admission(
                 new Lane("uploads", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
                 new Lane("heavy", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
                 new Lane("upkeep", 2, 16, LONG_WAIT),
+                new Lobby((int) Math.min(65_536, Math.max(1024, heapBytes / HEAP_BYTES_PER_REQUEST))),
                 new BufferBudget(Math.max(3 << 20, heapBytes / 40)),
                 new BufferBudget(Math.max(6 << 20, heapBytes / 16)),
                 new BufferBudget(Math.max(4 << 20, heapBytes / 20)),
                 (int) Math.min(2 << 20, heapBytes / 256),
-                heapBytes < SMALL_HEAP_BYTES ? 4 << 10 : 16 << 10,
                 (int) Math.min(65_536, heapBytes / HEAP_BYTES_PER_CONNECTION));
     }
 

@@ -41,7 +41,7 @@ final class Dispatcher extends Handler.Abstract {
         Exchange exchange = new Exchange(
                 traffic, request, response, callback, site.errorFormat().apply(path));
         traffic.add(exchange);
-        ((MeteredConnection) request.getConnectionMetaData().getConnection()).headersEnded();
+        MeteredConnection.of(request).headersEnded();
         // A connection is also idle while its request waits for us. A client that is slow still gets the timeout.
         request.addIdleTimeoutListener(timeout -> false);
         exchange.attempt(() -> {
@@ -90,6 +90,8 @@ final class Dispatcher extends Handler.Abstract {
             throw LedgerlineException.busy("This coordinator is stopping. Nothing was written. Use another one.");
         }
         exchange.bind(match);
+        Runnable leave = traffic.admission().lobby().enter(match.route().name(), exchange);
+        exchange.own(leave::run);
         match.route().action().accept(exchange);
     }
 

@@ -121,7 +121,6 @@ public final class HttpListener implements AutoCloseable {
         http.setHeaderCacheSize(0);
         // Every request that waits with a body holds one of these, and direct memory is the scarcer kind.
         http.setUseInputDirectByteBuffers(false);
-        http.setInputBufferSize(traffic.admission().inputBufferBytes());
         SslContextFactory.Server encryption = null;
         if (tls != null) {
             encryption = new SslContextFactory.Server();

@@ -10,6 +10,7 @@ import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.internal.HttpConnection;
 import org.eclipse.jetty.util.Callback;
 
@@ -22,6 +23,11 @@ final class MeteredConnection extends HttpConnection implements Holder {
     /** Each field is three objects, however short it is. */
     static final int MAX_FIELDS = 100;
 
+    /** Jetty keeps the input buffer of a request with a body until it is answered, however long that waits. */
+    static final int INPUT_BYTES = 4 << 10;
+
+    static final int WIDE_INPUT_BYTES = 16 << 10;
+
     private static final int FIELD_BYTES = 128;
 
     /** In the parser's growing buffer, and as text. */
@@ -31,6 +37,7 @@ final class MeteredConnection extends HttpConnection implements Holder {
     private final Observer observer;
     private final StallClock stall = new StallClock();
     private volatile long chargedBytes;
+    private volatile boolean wide;
     private int fields;
 
     private MeteredConnection(HttpConfiguration http, Connector connector, EndPoint endPoint, Traffic traffic) {
@@ -89,8 +96,23 @@ final class MeteredConnection extends HttpConnection implements Holder {
         super.fillInterested(callback);
     }
 
+    @Override
+    public int getInputBufferSize() {
+        return wide && getParser().inContentState() ? WIDE_INPUT_BYTES : INPUT_BYTES;
+    }
+
+    /** Reads the rest of this request's body in larger pieces. */
+    void widen() {
+        wide = true;
+    }
+
+    static MeteredConnection of(Request request) {
+        return (MeteredConnection) request.getConnectionMetaData().getConnection();
+    }
+
     void headersEnded() {
         fields = 0;
+        wide = false;
         if (chargedBytes > 0) {
             chargedBytes = 0;
             stall.stop();

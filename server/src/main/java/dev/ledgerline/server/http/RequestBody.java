@@ -23,6 +23,7 @@ public final class RequestBody {
     private static final byte[] EMPTY_OBJECT = {'{', '}'};
     private static final byte[] EMPTY = {};
     private static final int FIRST_CAPACITY = 4 << 10;
+    private static final int TLS_BUFFER_BYTES = 34 << 10;
     private static final int CHUNKS_DISCARDED_AT_ONCE = 64;
     private static final Duration MAX_DISCARD_TIME = Duration.ofSeconds(30);
 
@@ -90,28 +91,43 @@ public final class RequestBody {
      * Reads until the buffer holds at least {@code wantedBytes} or the body ends, then runs a step that must not block.
      */
     public void fill(int wantedBytes, Runnable then) {
+        fillOr(wantedBytes, then, then);
+    }
+
+    /** Like {@link #fill}, but if the bytes have all arrived, it runs {@code atOnce} on this thread instead. */
+    public void fillOr(int wantedBytes, Runnable atOnce, Runnable later) {
         if (!started) {
             refuseIfCompressed();
             started = true;
         }
         stall.start();
-        readAvailable(wantedBytes, then);
+        readAvailable(wantedBytes, atOnce, later);
+    }
+
+    /** Whether the body takes less memory if it waits in its socket. If so, charges for what TLS has read ahead. */
+    public boolean tryPostpone() {
+        boolean secure = request.getConnectionMetaData().isSecure();
+        boolean saves = announcedBytes() > (secure ? TLS_BUFFER_BYTES : MeteredConnection.INPUT_BYTES);
+        if (saves && secure) {
+            charge(TLS_BUFFER_BYTES);
+        }
+        return saves;
     }
 
     /** Makes room for {@code fill(wantedBytes)} without a charge: the caller holds a place, and those are few. */
     public void widen(int wantedBytes) {
-        bytes = Arrays.copyOf(
-                bytes, Math.max(length, wantedBytes + exchange.admission().inputBufferBytes()));
+        bytes = Arrays.copyOf(bytes, Math.max(length, wantedBytes + MeteredConnection.WIDE_INPUT_BYTES));
+        MeteredConnection.of(request).widen();
         if (account != null) {
             account.close();
         }
     }
 
-    private void readAvailable(int wantedBytes, Runnable then) {
+    private void readAvailable(int wantedBytes, Runnable then, Runnable later) {
         while (!complete && length < wantedBytes) {
             Content.Chunk chunk = request.read();
             if (chunk == null) {
-                request.demand(() -> exchange.attempt(() -> readAvailable(wantedBytes, then)));
+                request.demand(() -> exchange.attempt(() -> readAvailable(wantedBytes, later, later)));
                 return;
             }
             if (Content.Chunk.isFailure(chunk)) {
@@ -143,14 +159,18 @@ public final class RequestBody {
     }
 
     private void grow(int capacity) {
+        charge(capacity - bytes.length);
+        bytes = Arrays.copyOf(bytes, capacity);
+    }
+
+    private void charge(int more) {
         if (account == null) {
             account = exchange.own(exchange.admission().bodies().open(exchange));
         }
-        if (!account.tryCharge(capacity - bytes.length)) {
+        if (!account.tryCharge(more)) {
             throw LedgerlineException.busy("The coordinator is overloaded: its memory for request bodies is full. "
                     + "Nothing was written. Try again, or use another coordinator.");
         }
-        bytes = Arrays.copyOf(bytes, capacity);
     }
 
     /**

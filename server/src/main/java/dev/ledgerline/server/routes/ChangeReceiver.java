@@ -53,26 +53,29 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
             Table table = tables.open(exchange);
             feed(exchange, exchange.own(newBuilder.apply(table)), change -> then.accept(table, change));
         };
-        body.fill(bytesBeforeQueueing(body.announcedBytes()), () -> {
+        Runnable small = whole == null ? parse : () -> whole.accept(tables.open(exchange), body);
+        Runnable large = () -> {
+            body.widen(SLICE_BYTES);
+            parse.run();
+        };
+        Runnable queue = () -> {
             if (body.isComplete()) {
-                exchange.runIn(
-                        lanes.commits(), whole == null ? parse : () -> whole.accept(tables.open(exchange), body));
+                exchange.runIn(lanes.commits(), small);
             } else {
                 exchange.countAsLarge();
-                exchange.moveTo(lanes.uploads(), () -> {
-                    body.widen(SLICE_BYTES);
-                    parse.run();
-                });
+                exchange.moveTo(lanes.uploads(), large);
             }
-        });
-    }
-
-    private int bytesBeforeQueueing(long announcedBytes) {
-        if (announcedBytes > EARNEST_BYTES && lanes.bodies().isCrowded()) {
-            // In a burst, a body that waits in its socket costs nothing, and one that was begun could only be refused.
-            return 0;
+        };
+        long announced = body.announcedBytes();
+        // In a burst, a body that waits in its socket costs nothing, and one that was begun could only be refused.
+        if (!lanes.bodies().isCrowded() || !body.tryPostpone()) {
+            body.fill(announced >= 0 && announced <= SMALL_BODY_BYTES ? SMALL_BODY_BYTES + 1 : EARNEST_BYTES, queue);
+        } else if (announced > EARNEST_BYTES) {
+            body.fill(0, queue);
+        } else {
+            // If it has not all arrived by its turn, it gives the place back rather than wait in it.
+            exchange.runIn(lanes.commits(), () -> body.fillOr(EARNEST_BYTES + 1, small, queue));
         }
-        return announcedBytes >= 0 && announcedBytes <= SMALL_BODY_BYTES ? SMALL_BODY_BYTES + 1 : EARNEST_BYTES;
     }
 
     private void feed(Exchange exchange, ChangeBuilder builder, Consumer<Change> then) {
