@@ -133,7 +133,8 @@ class SlowClientsTest {
                 served.get(table).expect(200);
             }
         }
-        Served.await("some are refused", () -> served.metric("ledgerline_refusals_total{code=\"busy\"}") > refusedBefore);
+        Served.await(
+                "some are refused", () -> served.metric("ledgerline_refusals_total{code=\"busy\"}") > refusedBefore);
         smallWorkGoesOn("beside_followers");
 
         served.commit(table, adds(0, 1));

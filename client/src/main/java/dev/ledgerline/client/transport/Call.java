@@ -43,7 +43,7 @@ final class Call<T> {
             if (Thread.currentThread().isInterrupted() || transport.isClosed()) {
                 throw giveUp(transport.isClosed() ? "The client is closed." : "The caller was interrupted.");
             }
-            Race race = new Race(endpoints.next(tried), request, transport.hedgingOf(request));
+            Race race = transport.race(endpoints.next(tried), request);
             try {
                 return read(race, race.run());
             } catch (Refusal refusal) {

@@ -59,8 +59,9 @@ public final class Transport implements AutoCloseable {
         watchdog.testFitnessWith(path);
     }
 
-    Hedging hedgingOf(Request request) {
-        return request.isWrite() ? writes : reads;
+    Race race(Endpoint first, Request request) {
+        watchdog.lookSoon();
+        return new Race(first, request, request.isWrite() ? writes : reads);
     }
 
     void noteSetback(LedgerlineException setback) {

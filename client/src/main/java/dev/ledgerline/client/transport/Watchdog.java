@@ -11,8 +11,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Rescues callers from coordinators that are frozen, cut off or slow. Requests have no time limit of their own, since a
@@ -31,12 +34,16 @@ import java.util.concurrent.TimeUnit;
  */
 final class Watchdog implements AutoCloseable {
     private static final long TICK_MILLIS = 50;
+
+    /** With nothing in flight. */
+    private static final long IDLE_TICK_MILLIS = 250;
+
     private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long LONGEST_QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PROBE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** With {@link #PROBE_NANOS}, less than the three seconds in which callers are to be served as before. */
-    private static final long PULSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    /** With a tick and {@link #PROBE_NANOS}, less than the three seconds in which callers are to be served as before. */
+    private static final long PULSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1250);
 
     /** With nowhere else to go, a pause is better waited out. */
     private static final long LAST_RESORT_PROBE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -46,10 +53,12 @@ final class Watchdog implements AutoCloseable {
     private static final Request HEALTH = Request.read("GET", "/health");
 
     private final Endpoints endpoints;
-    private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(Watchdog::daemon);
+    private final ScheduledExecutorService ticker =
+            new ScheduledThreadPoolExecutor(1, Watchdog::daemon, new ThreadPoolExecutor.DiscardPolicy());
     private final ExecutorService helpers = Executors.newCachedThreadPool(Watchdog::daemon);
     private final Semaphore hedges = new Semaphore(MOST_HEDGES);
     private final Map<Endpoint, Attempt> probes = new ConcurrentHashMap<>();
+    private final AtomicBoolean alert = new AtomicBoolean();
     private final ScheduledFuture<?> ticks;
     private volatile String fitnessPath = "/health";
 
@@ -58,7 +67,7 @@ final class Watchdog implements AutoCloseable {
 
     Watchdog(Endpoints endpoints) {
         this.endpoints = endpoints;
-        ticks = ticker.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        ticks = ticker.scheduleWithFixedDelay(this::tick, IDLE_TICK_MILLIS, IDLE_TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private static Thread daemon(Runnable job) {
@@ -72,9 +81,23 @@ final class Watchdog implements AutoCloseable {
         fitnessPath = path;
     }
 
+    /** To be called as an attempt begins. */
+    void lookSoon() {
+        if (!alert.getAndSet(true)) {
+            Runnable look = () -> {
+                alert.set(false);
+                tick();
+            };
+            var unused = ticker.schedule(look, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
     private void tick() {
         List<Endpoint> all = endpoints.all();
         all.forEach(this::look);
+        if (all.stream().anyMatch(endpoint -> !endpoint.inFlight().isEmpty())) {
+            lookSoon();
+        }
         for (Endpoint endpoint : endpoints.inUse()) {
             if (System.nanoTime() - endpoint.lastHeardNanos() > PULSE_NANOS && !probes.containsKey(endpoint)) {
                 probe(endpoint, HEALTH);
