@@ -35,6 +35,7 @@ public final class RequestBody {
     private byte[] bytes = EMPTY;
     private int length;
     private boolean started;
+    private boolean postponed;
     private boolean complete;
     private boolean broken;
 
@@ -91,27 +92,37 @@ public final class RequestBody {
      * Reads until the buffer holds at least {@code wantedBytes} or the body ends, then runs a step that must not block.
      */
     public void fill(int wantedBytes, Runnable then) {
-        fillOr(wantedBytes, then, then);
+        take(wantedBytes, then, () -> fill(wantedBytes, then));
     }
 
-    /** Like {@link #fill}, but if the bytes have all arrived, it runs {@code atOnce} on this thread instead. */
-    public void fillOr(int wantedBytes, Runnable atOnce, Runnable later) {
+    /**
+     * Reads what has arrived. If that completes a {@link #fill}, it runs {@code enough} on this thread. Otherwise it
+     * runs {@code more}, which must not block, when there is more to read.
+     */
+    public void take(int wantedBytes, Runnable enough, Runnable more) {
         if (!started) {
             refuseIfCompressed();
             started = true;
         }
-        stall.start();
-        readAvailable(wantedBytes, atOnce, later);
+        stall.resume();
+        readAvailable(wantedBytes, enough, more);
     }
 
-    /** Whether the body takes less memory if it waits in its socket. If so, charges for what TLS has read ahead. */
+    /**
+     * Whether the rest of the body takes less memory if it waits in its socket. If so, the client is no longer waited
+     * for, and what TLS has read ahead is charged.
+     */
     public boolean tryPostpone() {
         boolean secure = request.getConnectionMetaData().isSecure();
-        boolean saves = announcedBytes() > (secure ? TLS_BUFFER_BYTES : MeteredConnection.INPUT_BYTES);
-        if (saves && secure) {
+        if (announcedBytes() - length <= (secure ? TLS_BUFFER_BYTES : MeteredConnection.INPUT_BYTES)) {
+            return false;
+        }
+        if (secure && !postponed) {
             charge(TLS_BUFFER_BYTES);
         }
-        return saves;
+        postponed = true;
+        stall.pause();
+        return true;
     }
 
     /** Makes room for {@code fill(wantedBytes)} without a charge: the caller holds a place, and those are few. */
@@ -123,11 +134,11 @@ public final class RequestBody {
         }
     }
 
-    private void readAvailable(int wantedBytes, Runnable then, Runnable later) {
+    private void readAvailable(int wantedBytes, Runnable then, Runnable more) {
         while (!complete && length < wantedBytes) {
             Content.Chunk chunk = request.read();
             if (chunk == null) {
-                request.demand(() -> exchange.attempt(() -> readAvailable(wantedBytes, later, later)));
+                request.demand(() -> exchange.attempt(more));
                 return;
             }
             if (Content.Chunk.isFailure(chunk)) {

@@ -9,6 +9,7 @@ final class StallClock {
 
     private volatile long sinceNanos;
     private volatile boolean running;
+    private long pausedNanos;
     private int movedBytes;
 
     /** From now on the request waits for its client. */
@@ -27,6 +28,22 @@ final class StallClock {
 
     void stop() {
         running = false;
+        pausedNanos = 0;
+    }
+
+    /** The request waits for us, and the time so far counts again on {@link #resume}. */
+    void pause() {
+        pausedNanos = running ? nanos() : pausedNanos;
+        running = false;
+    }
+
+    /** Starts, or goes on. */
+    void resume() {
+        if (!running) {
+            movedBytes = pausedNanos == 0 ? 0 : movedBytes;
+            sinceNanos = System.nanoTime() - pausedNanos;
+            running = true;
+        }
     }
 
     long nanos() {

@@ -58,23 +58,31 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
             body.widen(SLICE_BYTES);
             parse.run();
         };
-        Runnable queue = () -> {
-            if (body.isComplete()) {
-                exchange.runIn(lanes.commits(), small);
-            } else {
-                exchange.countAsLarge();
-                exchange.moveTo(lanes.uploads(), large);
-            }
-        };
+        collect(exchange, small, large);
+    }
+
+    /** In a burst, a body that waits in its socket costs nothing, and one that is read could only be refused. */
+    private void collect(Exchange exchange, Runnable small, Runnable large) {
+        RequestBody body = exchange.body();
         long announced = body.announcedBytes();
-        // In a burst, a body that waits in its socket costs nothing, and one that was begun could only be refused.
+        int wanted = announced >= 0 && announced <= SMALL_BODY_BYTES ? SMALL_BODY_BYTES + 1 : EARNEST_BYTES;
+        Runnable again = () -> collect(exchange, small, large);
         if (!lanes.bodies().isCrowded() || !body.tryPostpone()) {
-            body.fill(announced >= 0 && announced <= SMALL_BODY_BYTES ? SMALL_BODY_BYTES + 1 : EARNEST_BYTES, queue);
+            body.take(wanted, () -> queue(exchange, small, large), again);
         } else if (announced > EARNEST_BYTES) {
-            body.fill(0, queue);
+            queue(exchange, small, large);
         } else {
             // If it has not all arrived by its turn, it gives the place back rather than wait in it.
-            exchange.runIn(lanes.commits(), () -> body.fillOr(EARNEST_BYTES + 1, small, queue));
+            exchange.runIn(lanes.commits(), () -> body.take(wanted, small, again));
+        }
+    }
+
+    private void queue(Exchange exchange, Runnable small, Runnable large) {
+        if (exchange.body().isComplete()) {
+            exchange.runIn(lanes.commits(), small);
+        } else {
+            exchange.countAsLarge();
+            exchange.moveTo(lanes.uploads(), large);
         }
     }
 
