@@ -14,6 +14,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.upkeep.Compactor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -181,6 +182,10 @@ public final class Ledger implements AutoCloseable {
         return resources.platform();
     }
 
+    Collection<Table> openTables() {
+        return tables.values();
+    }
+
     boolean warm(Compactor.Lane lane) {
         return forEachTable(chores -> chores.warm(lane));
     }
@@ -195,6 +200,11 @@ public final class Ledger implements AutoCloseable {
 
     void tend() {
         tables.values().forEach(table -> table.chores().tend());
+        discover();
+    }
+
+    /** Opens the tables that others have created, if it is time to look. */
+    void discover() {
         if (resources.platform().nanoTime() - nextDiscoveryNanos >= 0) {
             nextDiscoveryNanos = resources.platform().nanoTime() + DISCOVER_EVERY.toNanos();
             namesInStore().forEach(this::opened);

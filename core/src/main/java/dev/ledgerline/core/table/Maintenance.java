@@ -1,41 +1,68 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.core.platform.Platform;
-import dev.ledgerline.core.upkeep.Compactor;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.upkeep.Compactor.Lane;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a ledger's background work, each kind on a thread of its own so that none waits for another. */
+/**
+ * Runs a ledger's background work. Each kind has threads of its own, so that none waits for another, and more than one
+ * if there are several tables, so that a slow table holds up only itself.
+ */
 public final class Maintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
     private static final Duration STOP_WITHIN = Duration.ofSeconds(2);
+    private static final Duration FOLLOW_EVERY = Duration.ofMillis(250);
+    private static final Duration IDLE_AFTER = Duration.ofSeconds(10);
+
+    /** However many tables are idle, the store is asked about one of them this often. */
+    private static final Duration IDLE_LOOKS_APART = Duration.ofMillis(100);
 
     private final CountDownLatch stop = new CountDownLatch(1);
-    private final List<Thread> threads = new ArrayList<>();
-
+    private final List<Thread> threads = new CopyOnWriteArrayList<>();
+    private final Ledger ledger;
     private final Platform platform;
+    private final List<Kind> kinds;
 
-    private Maintenance(Platform platform) {
-        this.platform = platform;
+    /** Only the thread that opens tables uses it, once that has started. */
+    private int tablesStaffed;
+
+    private record Kind(String name, int mostThreads, Duration pause, Rounds<Table> rounds) {}
+
+    private Maintenance(Ledger ledger) {
+        this.ledger = ledger;
+        this.platform = ledger.platform();
+        this.kinds = List.of(
+                whileDue("checkpoint", 4, Duration.ofMillis(10), Chores::checkpoint),
+                whileDue("compact-small", 2, Duration.ofMillis(100), chores -> chores.compact(Lane.SMALL)),
+                whileDue("compact-large", 1, Duration.ofMillis(500), chores -> chores.compact(Lane.LARGE)),
+                whileDue("warm-small", 2, Duration.ofMillis(20), chores -> chores.warm(Lane.SMALL)),
+                whileDue("warm-large", 1, Duration.ofMillis(50), chores -> chores.warm(Lane.LARGE)),
+                kind("follow", 8, FOLLOW_EVERY, this::follow),
+                every("watch", 8, Duration.ofMillis(250), Chores::watch),
+                every("tend", 2, Duration.ofMillis(500), Chores::tend),
+                every("clean", 2, Duration.ofSeconds(1), Chores::clean));
     }
 
     public static Maintenance start(Ledger ledger) {
-        Maintenance maintenance = new Maintenance(ledger.platform());
-        maintenance.loop("checkpoint", Duration.ofMillis(10), ledger::checkpointDue);
-        maintenance.loop("compact-small", Duration.ofMillis(100), () -> ledger.compactDue(Compactor.Lane.SMALL));
-        maintenance.loop("compact-large", Duration.ofMillis(500), () -> ledger.compactDue(Compactor.Lane.LARGE));
-        maintenance.loop("warm-small", Duration.ofMillis(20), () -> ledger.warm(Compactor.Lane.SMALL));
-        maintenance.loop("warm-large", Duration.ofMillis(50), () -> ledger.warm(Compactor.Lane.LARGE));
-        maintenance.every("follow", Duration.ofMillis(250), ledger::follow);
-        maintenance.every("watch", Duration.ofMillis(250), ledger::watch);
-        maintenance.every("tend", Duration.ofMillis(500), ledger::tend);
-        maintenance.every("clean", Duration.ofSeconds(1), ledger::clean);
+        Maintenance maintenance = new Maintenance(ledger);
+        maintenance.staff();
+        maintenance.loop("discover", Duration.ofMillis(500), () -> {
+            maintenance.staff();
+            ledger.discover();
+            return false;
+        });
         return maintenance;
     }
 
@@ -53,11 +80,43 @@ public final class Maintenance implements AutoCloseable {
         }
     }
 
-    private void every(String name, Duration pause, Runnable round) {
-        loop(name, pause, () -> {
-            round.run();
-            return false;
+    /** Gives each kind a thread for each table, up to its limit. */
+    private void staff() {
+        for (int tables = Math.max(1, ledger.openTables().size()); tablesStaffed < tables; tablesStaffed++) {
+            for (Kind kind : kinds) {
+                if (tablesStaffed < kind.mostThreads) {
+                    loop(kind.name, kind.pause, () -> kind.rounds.visit(ledger.openTables()));
+                }
+            }
+        }
+    }
+
+    private Duration follow(Table table) {
+        table.chores().follow();
+        TableLog log = table.log();
+        if (log.nowMillis() - log.head().peek().timeMillis() < IDLE_AFTER.toMillis()) {
+            return FOLLOW_EVERY;
+        }
+        // At random, so that the looks are spread out, and a store that falls silent is soon noticed.
+        long meanMillis = IDLE_LOOKS_APART.toMillis() * ledger.openTables().size();
+        return Duration.ofMillis(
+                Math.max(FOLLOW_EVERY.toMillis(), ThreadLocalRandom.current().nextLong(2 * meanMillis)));
+    }
+
+    private Kind every(String name, int mostThreads, Duration pause, Consumer<Chores> work) {
+        return kind(name, mostThreads, pause, table -> {
+            work.accept(table.chores());
+            return pause;
         });
+    }
+
+    /** {@code work} returns whether there was any. */
+    private Kind whileDue(String name, int mostThreads, Duration pause, Predicate<Chores> work) {
+        return kind(name, mostThreads, pause, table -> work.test(table.chores()) ? Duration.ZERO : pause);
+    }
+
+    private Kind kind(String name, int mostThreads, Duration pause, Function<Table, Duration> work) {
+        return new Kind(name, mostThreads, pause, new Rounds<>(platform::nanoTime, work));
     }
 
     /** Repeats {@code round}, pausing whenever it found no work. */
