@@ -29,6 +29,7 @@ final class Endpoints {
 
     // Guarded by this.
     private Endpoint home;
+    private @Nullable Endpoint nextHome;
     private long movesAtNanos;
     private long homeBookedUntilNanos;
     private long inUseUntilNanos;
@@ -39,9 +40,9 @@ final class Endpoints {
         all = settings.coordinators().stream()
                 .map(address -> new Endpoint(address, settings, clock))
                 .toList();
-        home = all.get(0);
+        home = least(endpoint -> 0);
         long now = clock.getAsLong();
-        movesAtNanos = now;
+        movesAtNanos = endOfStay(now);
         homeBookedUntilNanos = now;
         inUseUntilNanos = now;
     }
@@ -82,20 +83,38 @@ final class Endpoints {
         ToLongFunction<Endpoint> rank = rank(Set.of());
         return all.stream()
                 .filter(endpoint -> endpoint.standing() != Standing.DOWN)
-                .filter(endpoint ->
-                        endpoint.equals(current) || (endpoint.wasUsedLately() && rank.applyAsLong(endpoint) == 0))
+                .filter(endpoint -> endpoint.equals(current)
+                        || endpoint.equals(nextHome)
+                        || (endpoint.wasUsedLately() && rank.applyAsLong(endpoint) == 0))
                 .toList();
     }
 
+    /** A home that is still good is left only once the next has answered, so that no caller tries that one out. */
     private Endpoint home(Set<Endpoint> tried) {
         long now = clock.getAsLong();
         ToLongFunction<Endpoint> rank = rank(tried);
         Endpoint drawn = least(rank);
-        if (now - movesAtNanos >= 0 || rank.applyAsLong(drawn) < rank.applyAsLong(home)) {
-            home = drawn;
-            movesAtNanos = now + ThreadLocalRandom.current().nextLong(STAY_NANOS / 2, STAY_NANOS * 3 / 2);
+        if (rank.applyAsLong(drawn) < rank.applyAsLong(home)) {
+            moveTo(drawn, now);
+        } else if (nextHome != null && rank.applyAsLong(nextHome) > rank.applyAsLong(home)) {
+            moveTo(home, now);
+        } else if (nextHome != null && nextHome.lastHeardNanos() - movesAtNanos >= 0) {
+            moveTo(nextHome, now);
+        } else if (nextHome == null && now - movesAtNanos >= 0) {
+            nextHome = drawn;
+            movesAtNanos = now;
         }
         return home;
+    }
+
+    private void moveTo(Endpoint endpoint, long now) {
+        home = endpoint;
+        nextHome = null;
+        movesAtNanos = endOfStay(now);
+    }
+
+    private static long endOfStay(long now) {
+        return now + ThreadLocalRandom.current().nextLong(STAY_NANOS / 2, STAY_NANOS * 3 / 2);
     }
 
     /** A slow coordinator collects requests in flight, so counting them steers new ones away from it. */

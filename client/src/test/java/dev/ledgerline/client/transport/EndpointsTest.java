@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.Sequencing;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,8 +43,23 @@ class EndpointsTest {
     void aQuietClientKeepsToOneCoordinatorButNotForEver() {
         Endpoints writer = client(EIGHT);
 
-        assertThat(ask(writer, 9, Duration.ofSeconds(6))).hasSize(1);
-        assertThat(ask(writer, 10_000, Duration.ofSeconds(6))).hasSize(8);
+        assertThat(ask(writer, 1000, Duration.ofSeconds(6)))
+                .as("while no other has answered")
+                .hasSize(1);
+
+        Set<Endpoint> homes = new HashSet<>();
+        int moves = 0;
+        Endpoint last = writer.next(Set.of());
+        for (int i = 0; i < 10_000; i++) {
+            nanos.addAndGet(Duration.ofSeconds(6).toNanos());
+            writer.inUse().forEach(pinged -> pinged.heard(Sequencing.NONE));
+            Endpoint home = writer.next(Set.of());
+            moves += home.equals(last) ? 0 : 1;
+            homes.add(home);
+            last = home;
+        }
+        assertThat(homes).hasSize(8);
+        assertThat(moves).isLessThan(1000);
     }
 
     @Test
