@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -100,7 +99,7 @@ public final class Maintenance implements AutoCloseable {
         // At random, so that the looks are spread out, and a store that falls silent is soon noticed.
         long meanMillis = IDLE_LOOKS_APART.toMillis() * ledger.openTables().size();
         return Duration.ofMillis(
-                Math.max(FOLLOW_EVERY.toMillis(), ThreadLocalRandom.current().nextLong(2 * meanMillis)));
+                Math.max(FOLLOW_EVERY.toMillis(), Math.floorMod(platform.randomLong(), 2 * meanMillis)));
     }
 
     private Kind every(String name, int mostThreads, Duration pause, Consumer<Chores> work) {
