@@ -69,29 +69,31 @@ was not measured. A file that is absent or no Parquet passes, since the client f
 Reading the source showed one more: `IcebergGenerics` passes no name mapping, and numbers a file's columns by position.
 With ids given depth first, the columns after a struct read as their neighbours. A column's id is now its position.
 
-### The reader that goes by position
+### Readers that go by position
 
 That left `IcebergGenerics` wrong for a file without ids whose columns have a gap or another order. With `a = 10, b = 30,
 c = 40` in a file that lacked the partition column after `a`, it gave `b = 40, c = null`. Tests with the real reader also
 showed it wrong on Ledgerline's own files: a struct read as null, and so did a column added to a table with column mapping.
-Its requests are those of Spark, which reads the same files rightly, and we first concluded that no catalog could close
-this. That was wrong: the two differ in what they do with the reply.
+
+We had believed that Arrow and Flink use the name mapping, since their source mentions it. A test of the Arrow reader gave
+a neighbour's value: it always passes null for the mapping, and takes no partition values from the task. Flink takes the
+mapping from a read option and not from the table; that was read in the source and not run.
 
 | Option | Why not, or why |
 | --- | --- |
-| Refuse the plan | The message could name the remedy, but Spark would lose every imported Delta table whose partition column is not the last |
-| Refuse, unless the client sets a header | Every Spark user must act, and a Spark job that hands its table to `IcebergGenerics` is wrong again |
+| Refuse the plan to all, unless the client sets a header | The only option with no gap, but stock Spark would lose every imported Delta table whose partition column is not the last, and every struct |
 | Number the partition columns last | Mends Delta's files and breaks those of `append`, and any file whose ids agree today |
 | Field ids in Ledgerline's own files | Does nothing for existing or foreign files. Spark's writer cannot number a list's elements, and a file with only some ids breaks lists in Spark |
-| A residual filter that throws | Only the generic reader evaluates it on rows, but it must name a selected column and throw for every value |
-| Empty key metadata on the file | Chosen. The generic reader opens files through `FileIO.newInputFile(DataFile)`, which refuses any file that has key metadata. The readers of Spark, Flink, Arrow and MapReduce, which all pass the name mapping, ask the encryption manager, and the plain one hands the file back |
+| A residual filter that throws | It must name a selected column and throw for every value, and Arrow and Flink do not evaluate it on rows |
+| Empty key metadata on the file | Built first. The generic reader opens files through `FileIO.newInputFile(DataFile)`, which refuses key metadata, while Spark asks the encryption manager, which hands the file back. But Arrow and Flink ask it too |
+| Refuse, unless the request is like Spark's or has a header | Chosen, with the key metadata behind it. Spark 4.1 always names a snapshot and ignores case. By default Flink names none, and the other two do neither |
 
-Only the last was built. Spark and the generic reader are tested; the other three were read in the source. It costs a
-misleading error text, which does name the file, and a warning in Spark's log for each marked file. It also rests on a
-coincidence in Iceberg: a release whose generic reader decrypts but still ignores the mapping would be wrong again, and
-`StockSparkTest` would fail on it.
+Not solved: Flink with time travel, and Arrow with both options set, cannot be told from Spark. The key metadata costs a
+warning in Spark's log for each affected file. Both signs are habits of Iceberg 1.12 and no part of its specification, so
+`StockSparkTest` pins them.
 
-A file is marked only if a selected column is affected, so scans that were right keep working. Each run's remembered rows
-are therefore grouped by the columns that are out of place, and a page's token carries the selected columns as bits.
+A file counts only if a selected column is affected, so most scans that were right keep working. Each run's remembered rows
+are therefore grouped by the columns that are out of place, and a page's token carries the selected columns as bits. The
+exception is a partition column whose position holds another column: the generic reader had it right, and Arrow has not.
 
 The Spark connector now stores partition columns in its files, as `append` does, so its new files have no gap.

@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.arrow.vectorized.VectorizedTableScanIterable;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -76,6 +77,8 @@ class StockSparkTest {
 
     private static final TableChange ADD_COLUMN =
             new TableChange(List.of(Field.of("added", DataType.Primitive.STRING)), null);
+
+    private static final String REFUSAL = " has no Parquet field ids";
 
     private static Path folder;
     private static Coordinator coordinator;
@@ -328,9 +331,9 @@ class StockSparkTest {
         client.table("split").commit(Actions.of(List.of(inPartition, inNull), List.of()));
 
         assertThat(same("SELECT * FROM split")).hasSize(3);
-        sameFromGenerics("split", "a", "part");
+        sameFromGenerics("split", "a");
+        assertThatThrownBy(() -> fromArrow("split", "part")).hasMessageContaining(REFUSAL);
         Expression twenty = Expressions.equal("part", 20);
-        assertThat(read(generics("split").select("a").where(twenty), "a")).containsExactly("[10]");
         assertGenericsFail(generics("split").where(twenty), file);
         assertThat(read(generics("split").where(Expressions.equal("part", 2)), "c"))
                 .containsExactly("[4]");
@@ -363,6 +366,53 @@ class StockSparkTest {
     }
 
     @Test
+    void theArrowReaderIsRefusedWhatItWouldMisread() throws Exception {
+        append("arrow", parquet("SELECT 1L AS a, 2L AS b, 3L AS c"));
+        Path file = commitDirectly("arrow", "a c b");
+
+        assertThat(fromArrow("arrow", "a")).containsExactlyInAnyOrder(1L, 10L);
+        assertThatThrownBy(() -> fromArrow("arrow", "b")).hasMessageContaining(file + REFUSAL);
+    }
+
+    @Test
+    void aPartitionColumnThatFilesLackAtTheirEndIsRightOrFails() throws Exception {
+        append("last", parquet("SELECT 1L AS a, 2L AS part"), "part");
+        Path file = Files.move(parquet("SELECT 10L AS a"), folder.resolve("a store/last/x"));
+        DataFile entry = DataFile.of("x", Files.size(file)).withPartitionValues(Map.of("part", "20"));
+        client.table("last").commit(Actions.of(List.of(entry), List.of()));
+
+        sameFromGenerics("last", "a", "part");
+        List<Long> values = new ArrayList<>();
+        Throwable failure = catchThrowable(() -> values.addAll(fromArrow("last", "part")));
+        assertThat(failure).as("It gave %s", values).isNotNull();
+    }
+
+    @Test
+    void aClientMayDeclareThatItAppliesTheNameMapping() throws Exception {
+        append("declared", parquet("SELECT 1L AS a, 2L AS b"));
+        Path file = commitDirectly("declared", "b a");
+        spark.conf().set("spark.sql.catalog.declaring", "org.apache.iceberg.spark.SparkCatalog");
+        Map.of("type", "rest", "uri", coordinator.url() + "/iceberg", "header.Ledgerline-Name-Mapping", "true")
+                .forEach((key, value) -> spark.conf().set("spark.sql.catalog.declaring." + key, value));
+        spark.conf().set("spark.sql.caseSensitive", true);
+        try {
+            assertThatThrownBy(() -> fromSpark("SELECT * FROM declared")).hasStackTraceContaining(file + REFUSAL);
+            assertThat(fromSpark("SELECT * FROM declaring.default.declared")).containsExactly("[1, 2]", "[20, 10]");
+        } finally {
+            spark.conf().set("spark.sql.caseSensitive", false);
+        }
+    }
+
+    @Test
+    void theGenericReaderFailsEvenIfItsRequestIsSparks() throws Exception {
+        append("alike", parquet("SELECT 1L AS a, 2L AS b"));
+        Path file = commitDirectly("alike", "b a");
+
+        assertThatThrownBy(() -> read(generics("alike").caseInsensitive().useSnapshot(2), "a"))
+                .hasMessageContaining("Cannot decrypt data file: " + file);
+    }
+
+    @Test
     void everyPageOfALongPlanKnowsTheSelectedColumns() throws Exception {
         append("paged", parquet("SELECT 1L AS a, 2L AS b, 3L AS c"));
         Path file = commitDirectly("paged", "a c");
@@ -373,6 +423,7 @@ class StockSparkTest {
 
         assertThat(withheldFromGenerics("paged", "a")).isEmpty();
         assertThat(withheldFromGenerics("paged", "c")).containsExactly(file.toString());
+        assertThatThrownBy(() -> fromArrow("paged", "c")).hasStackTraceContaining(file + REFUSAL);
     }
 
     @Test
@@ -428,7 +479,20 @@ class StockSparkTest {
     private static void assertGenericsFail(IcebergGenerics.ScanBuilder scan, Path file) {
         List<String> misread = new ArrayList<>();
         Throwable failure = catchThrowable(() -> scan.build().forEach(record -> misread.add(record.toString())));
-        assertThat(failure).as("It gave %s", misread).hasMessageContaining("Cannot decrypt data file: " + file);
+        assertThat(failure)
+                .as("It gave %s", misread)
+                .hasMessageContaining(file.toString())
+                .hasMessageContaining(REFUSAL);
+    }
+
+    private static List<Long> fromArrow(String table, String column) throws Exception {
+        Table loaded = Spark3Util.loadIcebergTable(spark, "ledger.default." + table);
+        List<Long> values = new ArrayList<>();
+        try (var batches = new VectorizedTableScanIterable(loaded.newScan().select(column))) {
+            batches.forEach(batch -> values.add(
+                    batch.column(0).isNullAt(0) ? null : (Long) batch.column(0).getLong(0)));
+        }
+        return values;
     }
 
     private static List<String> read(IcebergGenerics.ScanBuilder scan, String... columns) throws IOException {
@@ -442,7 +506,11 @@ class StockSparkTest {
 
     private static List<String> withheldFromGenerics(String table, String column) throws Exception {
         Table loaded = Spark3Util.loadIcebergTable(spark, "ledger.default." + table);
-        try (var tasks = loaded.newScan().select(column).planFiles()) {
+        try (var tasks = loaded.newScan()
+                .select(column)
+                .caseSensitive(false)
+                .useSnapshot(loaded.currentSnapshot().snapshotId())
+                .planFiles()) {
             return StreamSupport.stream(tasks.spliterator(), false)
                     .filter(task -> task.file().keyMetadata() != null)
                     .map(task -> task.file().location())

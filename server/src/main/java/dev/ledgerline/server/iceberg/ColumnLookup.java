@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells whether Iceberg finds the same columns in a file as Ledgerline does. Ledgerline goes by name, in any letter
  * case. Iceberg goes by field id if the file has even one, and otherwise by exact name; what it does not find is null.
- * Its generic Java reader has a third way, and numbers the columns of a file without ids from 1. Immutable.
+ * Its readers that ignore the name mapping number the columns of a file without ids from 1. Immutable.
  */
 final class ColumnLookup {
     private final Set<Integer> ids = new HashSet<>();
@@ -62,7 +62,7 @@ final class ColumnLookup {
                 .findFirst();
     }
 
-    /** The positions in the table of the columns that the generic reader would get wrong, in a file that others read. */
+    /** The positions in the table of the columns that a reader by position would get wrong. Partition columns count, since the Arrow reader takes them from the file. */
     BitSet misplaced(FileColumn file) {
         BitSet misplaced = new BitSet();
         if (file.hasIds()) {
@@ -75,12 +75,12 @@ final class ColumnLookup {
             boolean right = column.id <= stored.size()
                     ? stored.get(column.id - 1).equals(column.name) && !holdsStruct(column)
                     : !present.contains(column.name);
-            misplaced.set(i, column.mustBeFound && !right);
+            misplaced.set(i, !right);
         }
         return misplaced;
     }
 
-    /** The generic reader numbers only whole columns, so it finds no field of a struct. */
+    /** Only whole columns are numbered by position, so no field of a struct is found. */
     private static boolean holdsStruct(Expected column) {
         return column.type instanceof DataType.Struct || column.members.stream().anyMatch(ColumnLookup::holdsStruct);
     }

@@ -26,7 +26,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Refuses a page of a plan that holds a file which Iceberg would silently misread, and finds the files which only its
- * generic reader would. A commit never opens a data file, so this is the only place that can know. It reads the footers
+ * readers by position would. A commit never opens a data file, so this is the only place that can know. It reads the footers
  * of planned files alone, which the client is about to open anyway, and remembers those that passed. For one request.
  */
 final class FileCheck {
@@ -56,8 +56,12 @@ final class FileCheck {
         ownFolder = Stores.open(table.location());
     }
 
-    /** Returns, for each run, the rows of which the generic reader would misread one of the {@code selected} columns. */
-    Map<RunId, RoaringBitmap> requireReadable(Collection<Selection> files, BitSet selected) {
+    /**
+     * Returns, for each run, the rows that have one of the {@code selected} columns out of place.
+     *
+     * @param byPosition whether those are refused too
+     */
+    Map<RunId, RoaringBitmap> requireReadable(Collection<Selection> files, BitSet selected, boolean byPosition) {
         Map<RunId, CheckedRows> checked = new HashMap<>();
         Set<RunId> grown = new HashSet<>();
         for (Selection selection : files) {
@@ -78,13 +82,33 @@ final class FileCheck {
                 resources.cache().put(keyOf(run), passed, passed.compact());
             }
         });
+        if (byPosition) {
+            files.forEach(selection -> requireInPlace(
+                    selection,
+                    Objects.requireNonNull(misplaced.get(selection.run().ref().id()))));
+        }
         return misplaced;
+    }
+
+    private void requireInPlace(Selection selection, RoaringBitmap misplaced) {
+        if (RoaringBitmap.intersects(selection.rows(), misplaced)) {
+            EntryCursor entry = selection.run().entries(RoaringBitmap.and(selection.rows(), misplaced));
+            entry.advance();
+            throw LedgerlineException.badRequest(
+                    ("%s/%s has no Parquet field ids, and a selected column that is a struct or is not where its id says."
+                                    + " Iceberg's generic, Arrow and Flink readers would give wrong values for it. Select other columns, or copy its rows with"
+                                    + " 'ledgerline append' and remove it. If this client applies the name mapping, set the catalog property header.%s=true.")
+                            .formatted(folderOf(entry).location(), entry.path(), Readers.HEADER));
+        }
+    }
+
+    private Store folderOf(EntryCursor entry) {
+        return (entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder();
     }
 
     private void enqueue(EntryCursor entry, CheckedRows passed) {
         while (entry.advance()) {
-            Store folder = (entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder();
-            batch.add(new Planned(folder, entry.path(), entry.size(), entry.row(), passed));
+            batch.add(new Planned(folderOf(entry), entry.path(), entry.size(), entry.row(), passed));
             if (batch.size() == BATCH_FILES) {
                 readBatch();
             }

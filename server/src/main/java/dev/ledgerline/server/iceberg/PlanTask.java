@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filter Iceberg's JSON
  * @param columns the positions of those that the scan reads, as bits in hexadecimal. Null stands for all
+ * @param byPosition whether the client may ignore the name mapping
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PlanTask(
@@ -24,6 +25,7 @@ record PlanTask(
         long version,
         String filter,
         @Nullable String columns,
+        boolean byPosition,
         @Nullable String from,
         @Nullable String to) {
     static String spell(BitSet columns) {

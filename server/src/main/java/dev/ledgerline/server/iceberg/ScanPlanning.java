@@ -68,7 +68,9 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
             Table table = ledger.table(name.table());
             TableInfo newest = table.describe(At.newest());
             String columns = PlanTask.spell(SelectedColumns.of(request.path("select"), newest.schema()));
-            List<PlanTask> pages = table.reading(snapshotOf(request, name), view -> pages(view, filter, columns));
+            boolean byPosition = Readers.mayGoByPosition(exchange, request);
+            List<PlanTask> pages =
+                    table.reading(snapshotOf(request, name), view -> pages(view, filter, columns, byPosition));
             String planId = UUID.randomUUID().toString();
             if (pages.size() == 1) {
                 send(exchange, table, newest, pages.get(0), "\"status\":\"completed\",\"plan-id\":\"" + planId + "\",");
@@ -105,7 +107,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
         return At.version(request.get("snapshot-id").longValue());
     }
 
-    private List<PlanTask> pages(View view, String filter, String columns) {
+    private List<PlanTask> pages(View view, String filter, String columns, boolean byPosition) {
         Condition condition = conditionOf(parse(filter), view);
         Splits splits = ledger.planner().splitEvery(view.files(), condition, FILES_PER_PAGE);
         int mostPages =
@@ -120,6 +122,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                     view.version(),
                     filter,
                     columns,
+                    byPosition,
                     from,
                     splits.ranges().get(last).to()));
         }
@@ -141,7 +144,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                     ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
                     Map<RunId, RoaringBitmap> misplaced = new FileCheck(resources, newest)
                             .requireReadable(
-                                    planned, page.selectedAmong(newest.schema().size()));
+                                    planned, page.selectedAmong(newest.schema().size()), page.byPosition());
                     TaskFormat format = new TaskFormat(
                             fields,
                             view.definition(),

@@ -36,8 +36,8 @@ final class TaskFormat implements PlanFormat {
     private static final byte[] RECORDS = literal(",\"record-count\":");
 
     /**
-     * Iceberg's generic reader refuses a file that has key metadata, even if that is empty. Its readers that use the name
-     * mapping all ask the table's encryption manager, which hands them the file as it is.
+     * Iceberg's generic reader refuses a file that has key metadata, even if that is empty. The others ask the table's
+     * encryption manager, which hands them the file as it is. This stops it even where its request is taken for Spark's.
      */
     private static final byte[] NOT_FOR_GENERIC_READER = literal(",\"key-metadata\":\"\"");
 
