@@ -14,6 +14,7 @@ import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.SingleUse;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.Findings;
 import dev.ledgerline.core.snapshot.Resolution;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
@@ -40,9 +41,13 @@ public final class Committer {
      * Returns the version that the request has, now or from before.
      *
      * @param readCheck one that has been following the log already, or null to make one if the request states a read
+     * @param findings the look-ups that another coordinator has done for it, if any
      */
-    public long commit(CommitRequest request, @Nullable ReadCheck readCheck) {
+    public long commit(CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
         Attempt attempt = new Attempt(request, readCheck);
+        if (findings != null) {
+            attempt.resolution.assume(findings);
+        }
         table.sequencer().submit(attempt);
         return attempt.version;
     }

@@ -7,7 +7,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Committer;
-import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.commit.ReadCheck;
 import dev.ledgerline.core.log.Entry;
@@ -16,6 +15,7 @@ import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.Findings;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
@@ -114,10 +114,11 @@ public final class MergeDesk {
         });
     }
 
-    public long commit(RunId id) {
+    /** @param findings of a coordinator that has also made sure that the results share no path */
+    public long commit(RunId id, @Nullable Findings findings) {
         TableState state = table.current();
         Optional<Entry.MergeOpened> open = state.merge(id);
-        return open.isPresent() ? watch(open.get()).commit() : requireCommitted(state, id);
+        return open.isPresent() ? watch(open.get()).commit(findings) : requireCommitted(state, id);
     }
 
     /** A task for a worker, as an index into the merge's tasks, or null. */
@@ -201,7 +202,7 @@ public final class MergeDesk {
             }
         }
 
-        long commit() {
+        long commit(@Nullable Findings findings) {
             checking.lock();
             return whileChecking(() -> {
                 TableState state = table.current();
@@ -209,14 +210,16 @@ public final class MergeDesk {
                     return requireCommitted(state, merge.id());
                 }
                 Change change = objects.results(merge.tasks(), state.version());
-                Handles.requireDistinctPaths(table.storage(), change, "The merge");
+                if (findings == null) {
+                    objects.requireDistinctPaths(change);
+                }
                 MergeRequest request = objects.plan().request();
                 CommitOptions options = CommitOptions.NONE
                         .withReadVersion(merge.readVersion())
                         .withOperation(request.operation())
                         .withAuthor(request.author());
                 return committer.commit(
-                        CommitRequest.ofMerge(state.id(), change, options, merge.id()), readCheck(state));
+                        CommitRequest.ofMerge(state.id(), change, options, merge.id()), readCheck(state), findings);
             });
         }
 

@@ -2,6 +2,7 @@ package dev.ledgerline.core.merge;
 
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.platform.Cores;
@@ -78,7 +79,7 @@ public final class MergeObjects {
     }
 
     /** All results, or else the tasks that lack one. Reads them by name, which no cache answers. */
-    Change results(int tasks, long currentVersion) {
+    public Change results(int tasks, long currentVersion) {
         @Nullable Change[] results = new Change[tasks];
         storage.resources()
                 .cores()
@@ -97,6 +98,16 @@ public final class MergeObjects {
                     currentVersion);
         }
         return Change.concat(Stream.of(results).map(Objects::requireNonNull).toList());
+    }
+
+    /** Refuses {@code results} as a bad request if two of them name one path. */
+    public void requireDistinctPaths(Change results) {
+        if (storage.store().isRemote()) {
+            List<RunRef> runs = results.runs().toList();
+            storage.resources().cores().forEachBlocking(runs.size(), i -> storage.runs()
+                    .fetchEntries(runs.get(i)));
+        }
+        Handles.requireDistinctPaths(storage, results, "The merge");
     }
 
     /** At most one run, and no large one inline. */

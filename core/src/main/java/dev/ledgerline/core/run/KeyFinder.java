@@ -5,7 +5,10 @@ import org.jspecify.annotations.Nullable;
 /** One search of one run for a batch of keys: by key range, then by filter, then in the one page that is left. */
 final class KeyFinder {
     /** Searching the keys for one row costs about as much as trying this many keys in a filter. */
-    private static final int PROBES_PER_SEARCH = 32;
+    private static final int PROBES_PER_SEARCH = 16;
+
+    /** Fewer take the filter less time than finding out how many rows lie among them. */
+    private static final int MANY_KEYS = 256;
 
     private static final int READS_PER_KEPT_FILTER = 4;
 
@@ -43,8 +46,7 @@ final class KeyFinder {
     private void searchSegments(Part part, @Nullable PartFilters kept, int from, int to) {
         PartFilters filters = kept == null && isToBeKept(part, hashes[from]) ? part.filters() : kept;
         part.segments().divide(keys, from, to, (segment, first, end) -> {
-            if (end - first > part.segmentRows(segment) * PROBES_PER_SEARCH) {
-                searchKeysForRows(part, segment, first, end);
+            if (end - first > MANY_KEYS && searchKeysForRows(part, segment, first, end)) {
                 return;
             }
             KeyFilter filter = filters == null ? part.passingFilter(segment, filterReader()) : filters.of(segment);
@@ -66,24 +68,35 @@ final class KeyFinder {
     }
 
     private void lookUp(Part part, int segment, int key) {
-        int start = keys.starts[key];
-        int length = keys.lengths[key];
         EntryCursor entries = cursor();
-        if (entries.seekInPage(part.pageStartFor(segment, keys.data, start, length), keys.data, start, length) == 0) {
+        if (entries.seekInPage(pageStart(part, segment, key), keys.data, keys.starts[key], keys.lengths[key]) == 0) {
             hits.accept(key, entries.row());
         }
     }
 
-    private void searchKeysForRows(Part part, int segment, int from, int to) {
+    /** Returns false, having done nothing, unless the keys far outnumber the rows that lie among them. */
+    private boolean searchKeysForRows(Part part, int segment, int from, int to) {
+        int firstRow = pageStart(part, segment, from);
+        int endRow = Math.min(
+                pageStart(part, segment, to - 1) + Layout.PAGE_ROWS,
+                part.segmentFirstRow(segment) + part.segmentRows(segment));
+        if (to - from <= (endRow - firstRow) * PROBES_PER_SEARCH) {
+            return false;
+        }
         EntryCursor entries = cursor();
         int key = from;
-        for (int i = 0; i < part.segmentRows(segment) && key < to; i++) {
-            entries.seek(part.segmentFirstRow(segment) + i);
+        for (int row = firstRow; row < endRow && key < to; row++) {
+            entries.seek(row);
             key = keys.lowerBound(key, to, entries.pathBytes(), 0, entries.pathLength());
             if (key < to && entries.comparePath(keys.data, keys.starts[key], keys.lengths[key]) == 0) {
                 hits.accept(key, entries.row());
             }
         }
+        return true;
+    }
+
+    private int pageStart(Part part, int segment, int key) {
+        return part.pageStartFor(segment, keys.data, keys.starts[key], keys.lengths[key]);
     }
 
     private SectionReader filterReader() {

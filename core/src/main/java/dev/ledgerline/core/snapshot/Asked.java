@@ -1,5 +1,6 @@
 package dev.ledgerline.core.snapshot;
 
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import java.util.HashSet;
 import java.util.List;
@@ -10,13 +11,17 @@ import java.util.Set;
  * its end, so the common start is skipped by reference and only the rest is hashed. Not thread-safe.
  */
 final class Asked {
-    private final Set<RunRef> earlier = new HashSet<>();
+    private final Set<RunId> earlier = new HashSet<>();
     private List<RunRef> latest = List.of();
 
     /** Adds {@code runs}, which must never change. */
     void add(List<RunRef> runs) {
-        earlier.addAll(latest.subList(sharedStart(runs), latest.size()));
+        setAside(sharedStart(runs));
         latest = runs;
+    }
+
+    void addIds(List<RunId> runs) {
+        earlier.addAll(runs);
     }
 
     /** Those of {@code runs} that have not been added. */
@@ -26,9 +31,13 @@ final class Asked {
         if (rest.isEmpty() || (shared == latest.size() && earlier.isEmpty())) {
             return rest;
         }
-        earlier.addAll(latest.subList(shared, latest.size()));
-        latest = latest.subList(0, shared);
-        return rest.stream().filter(run -> !earlier.contains(run)).toList();
+        setAside(shared);
+        return rest.stream().filter(run -> !earlier.contains(run.id())).toList();
+    }
+
+    private void setAside(int from) {
+        latest.subList(from, latest.size()).forEach(run -> earlier.add(run.id()));
+        latest = latest.subList(0, from);
     }
 
     @SuppressWarnings("ReferenceEquality")

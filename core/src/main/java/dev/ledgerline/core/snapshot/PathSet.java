@@ -28,8 +28,12 @@ public final class PathSet {
     private static final RoaringBitmap NOWHERE = new RoaringBitmap();
     private static final int BATCH_KEYS = 16_384;
     private static final int BATCH_BYTES = 1 << 20;
+    private static final int UNRESERVED_BYTES = 64 << 10;
     /** So few keys take no reservation, no other core, and are kept in memory. */
     private static final int FEW_KEYS = 256;
+
+    /** Reading and merging a key takes about as long as trying so many in a filter. */
+    private static final int PROBES_PER_MERGED_KEY = 8;
 
     private final Storage storage;
     private final List<MaskedRun> sources;
@@ -89,11 +93,23 @@ public final class PathSet {
 
     /** About how many keys are still to be probed before {@link #liveRowsIn} can answer. */
     public long probesLeft(Snapshot snapshot) {
-        long probes = 0;
-        for (RunRef target : unasked(snapshot.refs())) {
-            probes += isTiny(target) ? (long) target.rows() * sources.size() : size;
+        List<RunRef> targets = unasked(snapshot.refs());
+        return isCheaperFrom(targets) ? probesFrom(targets) : size * targets.size();
+    }
+
+    /** The rows found so far, dead ones included. The caller must not change them. */
+    List<Rows> rowsFound() {
+        return found.entrySet().stream()
+                .map(hit -> new Rows(hit.getKey(), hit.getValue()))
+                .toList();
+    }
+
+    /** Takes {@code rows} to be all that {@code targets} hold of these paths. */
+    void assume(List<RunId> targets, List<Rows> rows) {
+        if (size > 0) {
+            asked.addIds(targets);
+            rows.forEach(some -> found.put(some.run(), some.rows()));
         }
-        return probes;
     }
 
     /** Asks all of {@code targets} that have not been asked, in one pass over the paths. */
@@ -101,20 +117,13 @@ public final class PathSet {
         if (size == 0) {
             return;
         }
-        List<Run> large = new ArrayList<>();
-        for (RunRef target : unasked(targets)) {
-            Run run = storage.runs().open(target);
-            if (isTiny(target)) {
-                remember(target, searchFromTarget(run));
-            } else if (size <= FEW_KEYS) {
-                run.find(fewKeys(), (key, row) -> found.computeIfAbsent(target.id(), id -> new RoaringBitmap())
-                        .add(row));
-            } else {
-                large.add(run);
-            }
-        }
-        if (!large.isEmpty()) {
-            searchInBatches(large);
+        List<RunRef> unasked = unasked(targets);
+        if (size <= FEW_KEYS) {
+            unasked.forEach(this::searchFewKeys);
+        } else if (isCheaperFrom(unasked)) {
+            unasked.forEach(target -> remember(target, searchFromTarget(target)));
+        } else {
+            searchInBatches(unasked.stream().map(storage.runs()::open).toList());
         }
         asked.add(targets);
     }
@@ -129,35 +138,46 @@ public final class PathSet {
         }
     }
 
-    /** Whether looking the target's few paths up in the sources is cheaper than the other way round. */
-    private boolean isTiny(RunRef target) {
-        return size > FEW_KEYS && target.rows() <= 4 * FEW_KEYS && (long) target.rows() * sources.size() < size;
+    /**
+     * Whether looking the targets' paths up in the sources beats another pass over the sources. A large commit must
+     * catch up with the runs that came during its first pass, or a busy table would keep it chasing them for ever.
+     */
+    private boolean isCheaperFrom(List<RunRef> targets) {
+        return size > FEW_KEYS && probesFrom(targets) < size * PROBES_PER_MERGED_KEY;
     }
 
-    private RoaringBitmap searchFromTarget(Run target) {
-        KeyBatch keys = keysOf(List.of(MaskedRun.whole(target)), target.rows());
+    private long probesFrom(List<RunRef> targets) {
+        return targets.stream().mapToLong(RunRef::rows).sum() * (sources.size() + PROBES_PER_MERGED_KEY);
+    }
+
+    private RoaringBitmap searchFromTarget(RunRef target) {
+        KeyMerge paths = new KeyMerge(storage.openWhole(List.of(target)), 0);
+        KeyBatch keys = new KeyBatch(Math.min(target.rows(), UNRESERVED_BYTES / 64));
         RoaringBitmap rows = new RoaringBitmap();
-        for (MaskedRun source : sources) {
-            source.run().find(keys, (targetRow, sourceRow) -> {
-                if (source.dead().within(sourceRow, sourceRow + 1).isEmpty()) {
-                    rows.add(targetRow);
-                }
-            });
+        for (int done = 0; done < target.rows(); done += keys.size()) {
+            keys.clear();
+            fill(keys, paths, UNRESERVED_BYTES / 64, UNRESERVED_BYTES);
+            int firstRow = done;
+            for (MaskedRun source : sources) {
+                source.run().find(keys, (key, sourceRow) -> {
+                    if (source.dead().within(sourceRow, sourceRow + 1).isEmpty()) {
+                        rows.add(firstRow + key);
+                    }
+                });
+            }
         }
         return rows;
     }
 
-    private KeyBatch fewKeys() {
+    private void searchFewKeys(RunRef target) {
         if (fewKeys == null) {
-            fewKeys = keysOf(sources, (int) size);
+            KeyBatch keys = new KeyBatch((int) size);
+            fill(keys, new KeyMerge(sources, 0), FEW_KEYS, Integer.MAX_VALUE);
+            fewKeys = keys;
         }
-        return fewKeys;
-    }
-
-    private static KeyBatch keysOf(List<MaskedRun> runs, int count) {
-        KeyBatch keys = new KeyBatch(count);
-        fill(keys, new KeyMerge(runs, 0), count, Integer.MAX_VALUE);
-        return keys;
+        storage.runs().open(target).find(fewKeys, (key, row) -> found.computeIfAbsent(
+                        target.id(), id -> new RoaringBitmap())
+                .add(row));
     }
 
     /** Returns whether the batch got full, so that more keys may follow. */

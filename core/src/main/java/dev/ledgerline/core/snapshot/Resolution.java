@@ -6,6 +6,7 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sort.Change;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -40,12 +41,28 @@ public final class Resolution {
 
     /** Does the look-ups that {@link #killedIn} needs, so that asking about a later snapshot is quick. */
     public void prepare(Snapshot snapshot) {
+        onBoth(paths -> paths.liveRowsIn(snapshot));
+    }
+
+    /** Does the look-ups in {@code runs}, for {@link #assume} elsewhere. */
+    public Findings findIn(List<RunRef> runs) {
+        onBoth(paths -> paths.search(runs));
+        return new Findings(runs.stream().map(RunRef::id).toList(), adds.rowsFound(), removes.rowsFound());
+    }
+
+    /** Spares the look-ups that have been done for the same change. */
+    public void assume(Findings findings) {
+        adds.assume(findings.asked(), findings.adds());
+        removes.assume(findings.asked(), findings.removes());
+    }
+
+    private void onBoth(Consumer<PathSet> work) {
         List<PathSet> both = List.of(adds, removes);
         boolean hasRoom = storage.resources().memory().shareBytes(MemoryBudget.Use.COMMIT) >= SIDE_BY_SIDE_BYTES;
         if (hasRoom && Math.min(adds.size(), removes.size()) > 10_000) {
-            storage.resources().cores().forEachBlocking(2, i -> both.get(i).liveRowsIn(snapshot));
+            storage.resources().cores().forEachBlocking(2, i -> work.accept(both.get(i)));
         } else {
-            both.forEach(paths -> paths.liveRowsIn(snapshot));
+            both.forEach(work);
         }
     }
 

@@ -31,12 +31,14 @@ final class Commits {
     private final Storage storage;
     private final Planner planner;
     private final Router router;
+    private final Scout scout;
 
-    Commits(TableLog table, Planner planner, Router router) {
+    Commits(TableLog table, Planner planner, Scout scout, Router router) {
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
         this.router = router;
+        this.scout = scout;
     }
 
     ChangeBuilder newChange(TableState state) {
@@ -81,12 +83,9 @@ final class Commits {
     private long send(TableState state, CommitRequest commit) {
         Change change = commit.change();
         Indexing.ahead(storage, planner, state, change);
-        Request request = new Request.Commit(commit);
-        if (change.addCount() + change.removeCount() > URGENT_ACTIONS) {
-            return router.send(request);
-        }
-        try (Cores.Urgent unused = storage.resources().cores().urgent()) {
-            return router.send(request);
+        boolean isSmall = change.addCount() + change.removeCount() <= URGENT_ACTIONS;
+        try (Cores.Urgent unused = isSmall ? storage.resources().cores().urgent() : null) {
+            return router.send(new Request.Commit(commit, scout.ofCommit(change)));
         }
     }
 

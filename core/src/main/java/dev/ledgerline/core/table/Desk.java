@@ -8,6 +8,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.MergeDesk;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.Findings;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.upkeep.Checkpointer;
 import dev.ledgerline.core.upkeep.Cleaner;
@@ -15,6 +16,7 @@ import dev.ledgerline.core.upkeep.Compactor;
 import dev.ledgerline.core.vacuum.Claims;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that a process does for a table while it is the sequencer. Thread-safe. */
 final class Desk {
@@ -56,8 +58,8 @@ final class Desk {
                 .submit(draft -> draft.exists() && draft.id().equals(id) ? List.of(new Entry.Dropped()) : List.of());
     }
 
-    long commit(CommitRequest request) {
-        return committer.commit(request, null);
+    long commit(CommitRequest request, @Nullable Findings findings) {
+        return committer.commit(request, null, findings);
     }
 
     long checkpoint(boolean full) {

@@ -15,6 +15,7 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.scan.Splits;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.Findings;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -32,13 +33,15 @@ public final class Merges {
     private final Storage storage;
     private final Planner planner;
     private final Router router;
+    private final Scout scout;
     private final Recovery recovery;
 
-    Merges(TableLog table, Planner planner, Router router, Recovery recovery) {
+    Merges(TableLog table, Planner planner, Scout scout, Router router, Recovery recovery) {
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
         this.router = router;
+        this.scout = scout;
         this.recovery = recovery;
     }
 
@@ -63,11 +66,13 @@ public final class Merges {
         int tasks = plan.tasks().size();
         router.send(
                 new Request.OpenMerge(new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null)));
-        return recovery.around(() -> MergeDesk.openedLike(table.current(), id)
-                .filter(first -> !first.id().equals(id))
-                .map(this::info)
-                .orElseGet(
-                        () -> info(id, plan, IntStream.range(0, tasks).boxed().toList(), null)));
+        MergeInfo own = info(id, plan, IntStream.range(0, tasks).boxed().toList(), null);
+        return key == null
+                ? own
+                : recovery.around(() -> MergeDesk.openedLike(table.current(), id)
+                        .filter(first -> !first.id().equals(id))
+                        .map(this::info)
+                        .orElse(own));
     }
 
     public MergeInfo get(String id) {
@@ -136,8 +141,11 @@ public final class Merges {
 
     /** Commits all results as one version. A repeat gives the same version. */
     public long commit(String id) {
-        table.current();
-        return router.send(new Request.CommitMerge(parse(id)));
+        TableState state = table.current();
+        RunId merge = parse(id);
+        Findings findings =
+                state.merge(merge).map(open -> scout.ofMerge(state, open)).orElse(null);
+        return router.send(new Request.CommitMerge(merge, findings));
     }
 
     public void abandon(String id) {

@@ -6,6 +6,7 @@ import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.snapshot.Findings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +41,14 @@ sealed interface Request {
         }
     }
 
-    record Commit(CommitRequest commit) implements Request {
+    record Commit(CommitRequest commit, @Nullable Findings findings) implements Request {
+        Commit(CommitRequest commit) {
+            this(commit, null);
+        }
+
         @Override
         public Answer answer(Desk desk) {
-            return Answer.of(desk.commit(commit));
+            return Answer.of(desk.commit(commit, findings));
         }
     }
 
@@ -62,10 +67,10 @@ sealed interface Request {
         }
     }
 
-    record CommitMerge(RunId id) implements Request {
+    record CommitMerge(RunId id, @Nullable Findings findings) implements Request {
         @Override
         public Answer answer(Desk desk) {
-            return Answer.of(desk.merges().commit(id));
+            return Answer.of(desk.merges().commit(id, findings));
         }
     }
 

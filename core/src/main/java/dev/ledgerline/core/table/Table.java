@@ -58,11 +58,13 @@ public final class Table {
         Desk desk = new Desk(table, planner, maxTailBytes);
         this.router = new Router(table, peers, desk, recovery);
         this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
-        this.chores = new Chores(table, desk, router, recovery, new Warmer(table, planner), peers);
-        this.merges = new Merges(table, planner, router, recovery);
+        Warmer warmer = new Warmer(table, planner);
+        Scout scout = new Scout(table, warmer::isWarm);
+        this.chores = new Chores(table, desk, router, recovery, warmer, peers);
+        this.merges = new Merges(table, planner, scout, router, recovery);
         this.dataFiles = root.under(name);
         this.vacuum = new Vacuum(table, dataFiles, router, recovery);
-        this.commits = new Commits(table, planner, router);
+        this.commits = new Commits(table, planner, scout, router);
         this.chronicle = new Chronicle(table);
         this.compactionLeases = new CompactionLeases(table, router);
     }

@@ -1,0 +1,24 @@
+package dev.ledgerline.core.snapshot;
+
+import dev.ledgerline.core.run.RunId;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Where one process found a change's paths, for another to go on from. Runs never change, so this holds at any version.
+ *
+ * @param asked the runs that were searched
+ * @param adds their rows, dead ones included, that hold a path that the change adds
+ * @param removes the same for the paths that it removes
+ */
+public record Findings(List<RunId> asked, List<Rows> adds, List<Rows> removes) {
+    private static final int BYTES_PER_RUN = 48;
+
+    /** About its size when it is sent. */
+    public long bytes() {
+        return (long) BYTES_PER_RUN * asked.size()
+                + Stream.concat(adds.stream(), removes.stream())
+                        .mapToLong(some -> BYTES_PER_RUN + some.rows().serializedSizeInBytes())
+                        .sum();
+    }
+}
