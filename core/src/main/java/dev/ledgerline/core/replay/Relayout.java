@@ -1,5 +1,6 @@
 package dev.ledgerline.core.replay;
 
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Layout;
@@ -13,6 +14,7 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Rewrite;
+import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.snapshot.Swap;
 import dev.ledgerline.core.state.TableState;
@@ -59,10 +61,33 @@ public final class Relayout {
 
     /** Stores what {@code state} holds only in the log's tail: inline adds, inline removal records and receipts. */
     public static Relayout foldingTail(Storage storage, TableState state, long bornSlot) {
+        return foldingTail(storage, state.layout(), state.definition(), bornSlot);
+    }
+
+    /** Like the other, but leaves out the tail of {@code earlier}, whose fold must be applied first. */
+    public static Relayout foldingTailSince(Storage storage, TableState earlier, TableState state, long bornSlot) {
+        Set<RunId> before = earlier.layout().runs().map(RunRef::id).collect(Collectors.toSet());
         Layout layout = state.layout();
+        Layout since = new Layout(
+                new Snapshot(layout.files().inline().stream()
+                        .filter(run -> !before.contains(run.id()))
+                        .toList()),
+                layout.removals().stream()
+                        .filter(run -> !before.contains(run.id()))
+                        .toList(),
+                List.of(),
+                List.of(),
+                layout.receipts().stream()
+                        .filter(receipt -> receipt.version() > earlier.version())
+                        .toList());
+        return foldingTail(storage, since, state.definition(), bornSlot);
+    }
+
+    private static Relayout foldingTail(Storage storage, Layout layout, TableDefinition definition, long bornSlot) {
         List<LiveRun> adds = layout.files().inline();
         List<DatedRun> removals =
                 layout.removals().stream().filter(run -> run.ref().isInline()).toList();
+
         AtomicReference<@Nullable Rewrite> files = new AtomicReference<>();
         Queue<Entry> records = new ConcurrentLinkedQueue<>();
         List<Runnable> writes = new ArrayList<>();
@@ -70,8 +95,7 @@ public final class Relayout {
             writes.add(() -> files.set(Rewrite.merging(storage, adds, bornSlot, Cores.Priority.BULK)));
         }
         long nowMillis = storage.platform().nowMillis();
-        for (List<DatedRun> bucket :
-                CompactionPolicy.buckets(Shelf.REMOVALS, removals, state.definition(), nowMillis)) {
+        for (List<DatedRun> bucket : CompactionPolicy.buckets(Shelf.REMOVALS, removals, definition, nowMillis)) {
             writes.add(() -> records.add(mergeRecords(storage, Shelf.REMOVALS, bucket, bornSlot, Cores.Priority.BULK)));
         }
         if (!layout.receipts().isEmpty()) {
@@ -111,13 +135,24 @@ public final class Relayout {
         return state;
     }
 
+    /** Catches each up with {@code state} and applies it, in order. Returns null if one no longer fits. */
+    public static @Nullable TableState applyAll(List<Relayout> relayouts, TableState state, Storage storage) {
+        for (Relayout relayout : relayouts) {
+            if (!relayout.catchUp(state)) {
+                return null;
+            }
+            state = relayout.applyTo(state, storage);
+        }
+        return state;
+    }
+
     /** How many rows {@link #catchUp} would have to carry over. */
     public long rowsBehind(TableState now) {
         return files == null ? 0 : files.rowsBehind(now.files());
     }
 
     /** Makes the entries hold for a later state. Returns false if something else has replaced an input. */
-    public boolean catchUp(TableState now) {
+    private boolean catchUp(TableState now) {
         return records.stream().allMatch(entry -> fits(entry, now.layout()))
                 && (files == null || files.catchUp(now.files()));
     }

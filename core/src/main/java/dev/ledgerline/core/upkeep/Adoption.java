@@ -7,42 +7,34 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Puts rewritten runs into the log, unless cleanup or another rewrite got there first. */
 final class Adoption implements Proposal {
     private static final long QUICK_ROWS = 256;
 
-    private final List<Entry> before;
-    private final Relayout relayout;
+    private final TableLog table;
+    private final List<Relayout> relayouts;
     private final Predicate<TableState> stillWanted;
     private boolean fits = true;
 
-    private Adoption(List<Entry> before, Relayout relayout, Predicate<TableState> stillWanted) {
-        this.before = before;
-        this.relayout = relayout;
+    private Adoption(TableLog table, List<Relayout> relayouts, Predicate<TableState> stillWanted) {
+        this.table = table;
+        this.relayouts = relayouts;
         this.stillWanted = stillWanted;
     }
 
     /**
-     * Returns whether it was adopted. After any other outcome {@code relayout} is spent, and cleanup takes its objects.
+     * Returns whether they were adopted, which is all or none. After any other outcome they are spent, and cleanup takes
+     * their objects.
      */
-    static boolean submit(TableLog table, Relayout relayout, Predicate<TableState> stillWanted) {
-        return new Adoption(List.of(), relayout, stillWanted).submitTo(table);
-    }
-
-    /** Logs {@code before} in the same slot, whether or not {@code relayout} is adopted. */
-    static boolean submitAfter(TableLog table, List<Entry> before, Relayout relayout) {
-        return new Adoption(before, relayout, state -> true).submitTo(table);
+    static boolean submit(TableLog table, List<Relayout> relayouts, Predicate<TableState> stillWanted) {
+        Adoption adoption = new Adoption(table, relayouts, stillWanted);
+        table.sequencer().submit(adoption);
+        return adoption.fits;
     }
 
     static boolean submit(TableLog table, Relayout relayout) {
-        return submit(table, relayout, state -> true);
-    }
-
-    private boolean submitTo(TableLog table) {
-        table.sequencer().submit(this);
-        return fits;
+        return submit(table, List.of(relayout), state -> true);
     }
 
     @Override
@@ -52,23 +44,34 @@ final class Adoption implements Proposal {
 
     @Override
     public void prepare(TableState recent) {
-        fits = fits && relayout.catchUp(recent);
+        fits = fits && catchUp(recent);
     }
 
     @Override
     public boolean isPreparedFor(TableState draft) {
-        return !fits || relayout.rowsBehind(draft) <= QUICK_ROWS;
+        return !fits
+                || relayouts.stream()
+                                .mapToLong(relayout -> relayout.rowsBehind(draft))
+                                .sum()
+                        <= QUICK_ROWS;
     }
 
     @Override
     public List<Entry> decide(TableState draft) {
+        long horizonSlot = draft.upkeep().cleanup().horizonSlot();
         fits = fits
-                && relayout.bornSlot() >= draft.upkeep().cleanup().horizonSlot()
+                && relayouts.stream().allMatch(relayout -> relayout.bornSlot() >= horizonSlot)
                 && !draft.upkeep().hasDiverged()
                 && stillWanted.test(draft)
-                && relayout.catchUp(draft);
+                && catchUp(draft);
         return fits
-                ? Stream.concat(before.stream(), relayout.entries().stream()).toList()
-                : before;
+                ? relayouts.stream()
+                        .flatMap(relayout -> relayout.entries().stream())
+                        .toList()
+                : List.of();
+    }
+
+    private boolean catchUp(TableState state) {
+        return Relayout.applyAll(relayouts, state, table.storage()) != null;
     }
 }

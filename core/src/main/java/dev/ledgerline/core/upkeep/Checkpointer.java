@@ -11,12 +11,14 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Upkeep;
 import dev.ledgerline.core.store.CorruptException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
     private static final int MAX_CHECKPOINTS_BEHIND = 8;
+    private static final int MOST_AT_ONCE = 4;
     private static final int ATTEMPTS = 3;
 
     private final TableLog table;
@@ -88,7 +91,7 @@ public final class Checkpointer {
                     throw new NotSequencerException();
                 } else if (state.upkeep().hasDiverged() || state.isCheckpointDue()) {
                     step(state);
-                } else if (write(state)) {
+                } else if (write(List.of(state))) {
                     return state.version();
                 } else {
                     attempt++;
@@ -122,60 +125,79 @@ public final class Checkpointer {
             repair();
         } else if (!head.isCheckpointDue()) {
             // A fold that landed after a due version would take that checkpoint's inputs away.
-            Adoption.submit(table, Relayout.foldingTail(storage, head, head.slot()), draft -> !draft.isCheckpointDue());
-        } else {
-            writeDue(head);
+            Adoption.submit(
+                    table,
+                    List.of(Relayout.foldingTail(storage, head, head.slot())),
+                    draft -> !draft.isCheckpointDue());
+        } else if (!write(dueStates(head))) {
+            // A predecessor may have folded the due version's tail and crashed. A later version does as well.
+            write(List.of(table.head().peek()));
         }
     }
 
-    /** When several are due, each is reported in the slot that adopts the next, which saves a wait for the log. */
-    private void writeDue(TableState head) {
-        List<Entry> unreported = List.of();
+    /** The states of the oldest versions that are due, as far as they can be replayed. */
+    private List<TableState> dueStates(TableState head) {
+        List<TableState> due = new ArrayList<>();
+        TableState before = lastRoot;
         int interval = head.definition().checkpointInterval();
-        for (long version = head.nextCheckpoint(); version <= head.version(); version += interval) {
-            TableState due = replay(head, version);
-            Entry written = due == null ? null : writeRoot(due, unreported);
-            if (written == null) {
-                // A predecessor may have folded the due version's tail and crashed. A later version does as well.
-                write(table.head().peek());
-                return;
-            }
-            unreported = List.of(written);
-        }
-        table.sequencer().submit(Proposal.upkeep(unreported));
-    }
-
-    private @Nullable TableState replay(TableState head, long version) {
         try {
-            return lastRoot == null
-                    ? table.history().replayTo(head, version, Set.of())
-                    : table.history().replayOnFrom(lastRoot, head, version);
+            for (long version = head.nextCheckpoint();
+                    version <= head.version() && due.size() < MOST_AT_ONCE;
+                    version += interval) {
+                before = before == null
+                        ? table.history().replayTo(head, version, Set.of())
+                        : table.history().replayOnFrom(before, head, version);
+                due.add(before);
+            }
         } catch (CorruptException e) {
-            LOG.warn("{} Checkpointing the newest version of {} instead.", e.detail(), table.name());
-            return null;
+            LOG.warn("{} Passing over a checkpoint of {}.", e.detail(), table.name());
         }
+        return due;
     }
 
-    private boolean write(TableState state) {
-        Entry written = writeRoot(state, List.of());
-        if (written != null) {
-            table.sequencer().submit(Proposal.upkeep(List.of(written)));
+    /**
+     * Writes a root for each of {@code states}, which ascend. They share every wait for the store, so a busy table's
+     * checkpoints keep up however slow that is. Returns false if the log did not take their runs.
+     */
+    private boolean write(List<TableState> states) {
+        if (states.isEmpty() || states.stream().anyMatch(state -> state.upkeep().hasDiverged())) {
+            return false;
         }
-        return written != null;
+        List<Relayout> folds = fold(states);
+        TableState[] roots = new TableState[states.size()];
+        for (int i = 0; i < roots.length; i++) {
+            TableState root = Relayout.applyAll(folds.subList(0, i + 1), states.get(i), storage);
+            if (root == null) {
+                return false;
+            }
+            roots[i] = root;
+        }
+        if (!Adoption.submit(table, folds, draft -> true)) {
+            return false;
+        }
+
+        storage.resources()
+                .cores()
+                .forEachBlocking(roots.length, i -> roots[i] = table.roots().write(roots[i]));
+        lastRoot = roots[roots.length - 1];
+        table.sequencer()
+                .submit(Proposal.upkeep(Stream.of(roots)
+                        .<Entry>map(root -> new Entry.Checkpointed(root.version(), root.slot()))
+                        .toList()));
+        return true;
     }
 
-    /** Returns the entry that reports the root, or null if the log did not take its runs. */
-    private @Nullable Entry writeRoot(TableState state, List<Entry> unreported) {
-        if (state.upkeep().hasDiverged()) {
-            return null;
-        }
-        Relayout fold = Relayout.foldingTail(storage, state, table.head().peek().slot());
-        TableState root = fold.applyTo(state, storage);
-        if (!Adoption.submitAfter(table, unreported, fold)) {
-            return null;
-        }
-        lastRoot = table.roots().write(root);
-        return new Entry.Checkpointed(root.version(), root.slot());
+    private List<Relayout> fold(List<TableState> states) {
+        long bornSlot = table.head().peek().slot();
+        Relayout[] folds = new Relayout[states.size()];
+        storage.resources()
+                .cores()
+                .forEachBlocking(
+                        folds.length,
+                        i -> folds[i] = i == 0
+                                ? Relayout.foldingTail(storage, states.get(i), bornSlot)
+                                : Relayout.foldingTailSince(storage, states.get(i - 1), states.get(i), bornSlot));
+        return List.of(folds);
     }
 
     /** Makes this process's way around damage everyone's, and writes a root that does not need the damaged object. */
@@ -197,6 +219,6 @@ public final class Checkpointer {
             throw LedgerlineException.busy("Cleanup overtook the repair of " + table.name() + ". Try again.");
         }
         LOG.info("Repaired {}", table.name());
-        write(table.head().peek());
+        write(List.of(table.head().peek()));
     }
 }
