@@ -7,11 +7,14 @@ import dev.ledgerline.api.PlanEnd;
 import dev.ledgerline.bench.model.Fingerprint;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a plan in JSON Lines, cut into pieces at line ends. */
 final class JsonPlanReader {
     private static final int PIECE_BYTES = 256 << 10;
+    private static final String BEFORE_PATH = "{\"add\":{\"path\":\"";
+    private static final String BEFORE_SIZE = "\",\"size\":";
 
     private final Pieces pieces = new Pieces();
     private volatile @Nullable PlanEnd end;
@@ -56,20 +59,56 @@ final class JsonPlanReader {
     private void add(byte[] lines, int length) {
         pieces.add(() -> {
             Fingerprint.Builder files = new Fingerprint.Builder();
-            try (JsonParser parser = Json.mapper().createParser(lines, 0, length)) {
-                while (parser.nextToken() != null) {
-                    boolean isAdd = "add".equals(parser.nextFieldName());
-                    parser.nextToken();
-                    if (isAdd) {
-                        readAdd(parser, files);
-                    } else {
-                        end = parser.readValueAs(PlanEnd.class);
-                    }
-                    parser.nextToken();
+            // Searching a string uses the processor's vector instructions, and this one has a character for each byte.
+            String text = new String(lines, 0, length, StandardCharsets.ISO_8859_1);
+            boolean hasEscapes = text.indexOf('\\') >= 0;
+            for (int from = 0, to; from < length; from = to + 1) {
+                to = text.indexOf('\n', from);
+                to = to < 0 ? length : to;
+                // The first line of each piece is parsed in full, as a sample.
+                if (from == 0 || hasEscapes || !readPlainAdd(text, lines, from, to, files)) {
+                    parse(lines, from, to, files);
                 }
             }
             return files.build();
         });
+    }
+
+    /** Takes a line that begins with the path and the size, without parsing the rest. Returns false for any other. */
+    private static boolean readPlainAdd(String text, byte[] lines, int from, int to, Fingerprint.Builder files) {
+        int path = from + BEFORE_PATH.length();
+        int pathEnd = text.indexOf('"', path);
+        if (!text.startsWith(BEFORE_PATH, from)
+                || pathEnd > to
+                || !text.startsWith(BEFORE_SIZE, pathEnd)
+                || !text.startsWith("}}", to - 2)) {
+            return false;
+        }
+        long size = 0;
+        int at = pathEnd + BEFORE_SIZE.length();
+        for (; lines[at] >= '0' && lines[at] <= '9'; at++) {
+            size = size * 10 + lines[at] - '0';
+        }
+        if (lines[at] != ',') {
+            return false;
+        }
+        files.add(lines, path, pathEnd - path, size);
+        return true;
+    }
+
+    private void parse(byte[] lines, int from, int to, Fingerprint.Builder files) throws IOException {
+        try (JsonParser parser = Json.mapper().createParser(lines, from, to - from)) {
+            while (parser.nextToken() != null) {
+                boolean isAdd = "add".equals(parser.nextFieldName());
+                parser.nextToken();
+                if (isAdd) {
+                    readAdd(parser, files);
+                } else {
+                    end = parser.readValueAs(PlanEnd.class);
+                }
+                parser.nextToken();
+            }
+        }
     }
 
     private static void readAdd(JsonParser parser, Fingerprint.Builder files) throws IOException {

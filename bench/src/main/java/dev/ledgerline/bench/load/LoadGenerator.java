@@ -39,6 +39,7 @@ public final class LoadGenerator {
                     && !settings.upload()
                     && (fleet.leads() || fleet.amongWorkers().isPresent());
             MergeWorker worker = new MergeWorker(session, writesRuns ? runs(session, resources) : null);
+            worker.rehearse();
             StoreProbe probe =
                     fleet.leads() && !settings.upload() && session.location().contains("://")
                             ? new StoreProbe(session, Stores.open(session.location()))

@@ -14,6 +14,7 @@ import dev.ledgerline.client.MergeClient;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.store.Spill;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries out merge tasks: each planned file is removed, and added again under a new path. Safe to share. */
 final class MergeWorker {
     private static final int FILES_PER_PIECE = 32;
+    private static final int REHEARSED_FILES = 5_000;
 
     private final Session session;
     private final FileNames names;
@@ -45,6 +47,19 @@ final class MergeWorker {
         // Real workers have machines of their own. Here they must leave cores for any threads that time requests.
         int all = Runtime.getRuntime().availableProcessors();
         this.cores = new Semaphore(session.settings().duration().isZero() ? all : Math.max(1, all * 2 / 3));
+    }
+
+    /** Writes a result to the local disk and calls the store, so that the first task meets no cold code. */
+    void rehearse() {
+        if (runs == null) {
+            return;
+        }
+        try (Spill nowhere = runs.resources().disk().newSpill()) {
+            RunGenerator generator =
+                    new RunGenerator(session.model(), new Runs(nowhere, runs.resources()), 0, rows -> {});
+            generator.adds(PathOrder.sorted(LongStream.range(0, REHEARSED_FILES).toArray(), names));
+        }
+        runs.store().read("absent");
     }
 
     void carryOut(int mergeIndex, MergeInfo merge, int task) {
