@@ -230,6 +230,16 @@ final class FleetCommands {
             List<Window> asked = windows.stream().map(Window::parse).toList();
             History history = History.read(histories);
             Report report = new Report(history);
+            long empty = histories.stream()
+                    .filter(file -> History.read(file).observations().isEmpty())
+                    .count();
+            if (empty > 0) {
+                Lines.print(
+                        out(),
+                        "%,d of %,d histories are empty: their shards were killed, or had no work.",
+                        empty,
+                        histories.size());
+            }
             report.printFigures(out());
             (asked.isEmpty() ? Window.aroundMerges(history) : asked)
                     .forEach(window -> report.printWindow(window, out()));

@@ -48,9 +48,12 @@ class BenchCommandTest {
 
         assertThat(report).contains("Small plans, worst class", "Merge of", "Peak RSS", "answers are right");
         assertThat(Files.readString(folder.resolve("run/latency.csv"))).contains(",commit,");
-        assertThat(product.output(
-                        "bench", "report", folder.resolve("run/history.jsonl").toString()))
-                .contains("answers are right");
+        Path history = folder.resolve("run/history.jsonl");
+        Path killed = Files.write(
+                folder.resolve("killed.jsonl"), Files.readAllLines(history).subList(0, 1));
+        assertThat(product.output("bench", "report", history.toString(), killed.toString(), "--fault-at=1"))
+                .contains(
+                        "1 of 2 histories are empty", "During the merges", "Fault at second 1.0", "answers are right");
         assertThat(files(Path.of(product.store()))).isEqualTo(before);
         assertThat(folder.resolve("scratch")).isEmptyDirectory();
     }
@@ -62,6 +65,8 @@ class BenchCommandTest {
         product.output("synth", "shipments", "--store", store, "--files", "20k", "--layout", "hashed");
 
         assertThat(job("--store=" + store, "--in-place")).contains("Merge of", "Store round trip", "answers are right");
+        assertThat(product.output("bench", "rewind", "--store=" + store)).contains("Deleted");
+        assertThat(job("--store=" + store, "--in-place")).contains("answers are right");
     }
 
     @Test
