@@ -384,7 +384,7 @@ class StockSparkTest {
         sameFromGenerics("last", "a", "part");
         List<Long> values = new ArrayList<>();
         Throwable failure = catchThrowable(() -> values.addAll(fromArrow("last", "part")));
-        assertThat(failure).as("It gave %s", values).isNotNull();
+        assertThat(failure).as("It gave %s", values).hasStackTraceContaining("ArrowBatchReader.read");
     }
 
     @Test
