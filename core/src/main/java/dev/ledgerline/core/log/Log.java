@@ -204,6 +204,8 @@ public final class Log {
             }
             store.makeDurable(name);
         }
+        // One slow read does not make a store silent that takes writes.
+        unansweredSinceNanos.set(null);
         remember(slot, bytes.length);
         return true;
     }

@@ -9,6 +9,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -30,6 +31,7 @@ public final class Head {
     private final AtomicReference<TableState> state = new AtomicReference<>(TableState.BLANK);
     private volatile @Nullable Long ownTerm;
     private volatile long lastSlotSent = -1;
+    private volatile long movedNanos;
     private volatile Supplier<OptionalLong> shortcut = OptionalLong::empty;
 
     /** One caller's wait for a probe. */
@@ -69,6 +71,11 @@ public final class Head {
             throw Turns.tooLong("catching up with the log");
         }
         return probe.found;
+    }
+
+    /** How long ago this process last learned of a new slot. */
+    public Duration sinceLastMove() {
+        return Duration.ofNanos(storage.platform().nanoTime() - movedNanos);
     }
 
     /** Whether this process was the sequencer as of {@code at}. */
@@ -125,6 +132,9 @@ public final class Head {
     private boolean advance(TableState before, TableState after) {
         if (!state.compareAndSet(before, after)) {
             return false;
+        }
+        if (after.slot() != before.slot()) {
+            movedNanos = storage.platform().nanoTime();
         }
         // A busy log would otherwise push all else out of the cache, and through the old generation of the heap.
         if (after.merges().isEmpty() || !leads(after)) {

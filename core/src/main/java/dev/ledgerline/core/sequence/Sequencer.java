@@ -142,9 +142,13 @@ public final class Sequencer {
         if (resigned) {
             throw LedgerlineException.busy("This coordinator is shutting down. Nothing was written. Try another.");
         }
+        // Every write that was waiting comes here at once, and only the first need ask the store.
+        if (isSettled(seen)) {
+            return;
+        }
         queue.alone("writing to the log", () -> {
-            TableState state = head.probe();
-            if (head.leads(state) || !Objects.equals(state.sequencer(), seen.sequencer())) {
+            TableState state = isSettled(seen) ? null : head.probe();
+            if (state == null || head.leads(state) || !Objects.equals(state.sequencer(), seen.sequencer())) {
                 return;
             }
             long term = platform.randomLong();
@@ -158,6 +162,12 @@ public final class Sequencer {
                 LOG.info("Sequencing {} from version {}", storage.store().location(), state.version());
             }
         });
+    }
+
+    private boolean isSettled(TableState seen) {
+        TableState known = head.peek();
+        return known.slot() >= seen.slot()
+                && (head.leads(known) || !Objects.equals(known.sequencer(), seen.sequencer()));
     }
 
     /** Tells the other coordinators not to wait for this one, which never takes over again. */

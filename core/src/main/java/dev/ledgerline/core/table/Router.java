@@ -11,17 +11,19 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.Witnesses;
 import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
+import java.util.stream.Stream;
 
 /**
  * Gets a request carried out by the table's sequencer: here, by the coordinator that the log names, or here after a
  * takeover. Thread-safe.
  *
- * <p>A sequencer that is still writing is deposed only by a process that used to reach it and still reaches a third. So
- * coordinators that are cut off from each other do not take the table back and forth, but send their clients elsewhere.
+ * <p>A sequencer that is still writing is deposed only by a process that still reaches a third, and either used to
+ * reach it or finds that nobody has. So coordinators that are cut off from each other do not take the table back and forth, but send their clients elsewhere.
  */
 final class Router {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration QUIET = Duration.ofMillis(250);
+    private static final Duration TIME_TO_BE_WITNESSED = Duration.ofSeconds(1);
     private static final int MAX_PAUSE_MILLIS = 50;
     private static final int FENCE_RACES = 3;
 
@@ -98,14 +100,15 @@ final class Router {
         return silence;
     }
 
-    /** For a write that is waiting. Returns whether {@code silent} is out of the way. */
-    private boolean depose(Entry.Fence silent) {
+    /** For a write that has waited since {@code sinceNanos}. Returns whether {@code silent} is out of the way. */
+    private boolean depose(Entry.Fence silent, long sinceNanos) {
         silence.missed(silent);
-        if (deposeIfQuiet(silent)) {
+        if (deposeIfQuiet(silent, sinceNanos)) {
             return true;
         }
         // A third that answers may only mean that this process's own network has been mended, so it is asked again.
-        boolean isTheOneCutOff = silence.hasHeard(silent) && reachesWitnessOf(silent) && !isBack(silent);
+        boolean isTheOneCutOff =
+                (silence.hasHeard(silent) ? reachesWitnessOf(silent) : wasMuteFromTheStart(silent)) && !isBack(silent);
         for (int race = 0; race < FENCE_RACES && isTheOneCutOff; race++) {
             TableState state = head.probe();
             if (!state.isSequencedBy(silent.term())) {
@@ -116,6 +119,17 @@ final class Router {
         return !head.probe().isSequencedBy(silent.term());
     }
 
+    /** Whether nobody has ever reached it, though there was time to, while this process reaches those it knew before. */
+    private boolean wasMuteFromTheStart(Entry.Fence silent) {
+        Entry.Fence before = silence.lastHeard();
+        return before != null
+                && silence.hasTriedSince(silent, platform.nanoTime() - TIME_TO_BE_WITNESSED.toNanos())
+                && Witnesses.of(table.storage(), silent).isEmpty()
+                && Stream.concat(Witnesses.of(table.storage(), before).stream(), Stream.of(before.address()))
+                        .filter(address -> !address.equals(silent.address()))
+                        .anyMatch(this::reaches);
+    }
+
     private boolean isBack(Entry.Fence silent) {
         boolean answers = peers.answersPromptly(silent.address());
         if (answers) {
@@ -124,24 +138,39 @@ final class Router {
         return answers;
     }
 
-    /** A process that reaches nobody must assume that the fault is its own. */
-    private boolean reachesWitnessOf(Entry.Fence silent) {
-        return Witnesses.of(table.storage(), silent).stream()
-                .anyMatch(address -> canCall(address) && peers.isAlive(address));
+    /** Another write is probably deposing it this moment, so the long wait for a ping comes last. */
+    private boolean isAliveAfterAll(Entry.Fence silent) {
+        return peers.answersPromptly(silent.address())
+                || (head.probe().isSequencedBy(silent.term()) && peers.isAlive(silent.address()));
     }
 
-    /** Returns false if {@code silent} is still writing slots. */
-    boolean deposeIfQuiet(Entry.Fence silent) {
-        TableState before = head.probe();
-        if (!before.isSequencedBy(silent.term())) {
+    /** A process that reaches nobody must assume that the fault is its own. */
+    private boolean reachesWitnessOf(Entry.Fence silent) {
+        return Witnesses.of(table.storage(), silent).stream().anyMatch(this::reaches);
+    }
+
+    private boolean reaches(String address) {
+        return canCall(address) && peers.isAlive(address);
+    }
+
+    /**
+     * Returns false if {@code silent} is still writing slots. The time since {@code sinceNanos}, in which it did not
+     * answer, counts towards the wait if the log stood still then too.
+     */
+    boolean deposeIfQuiet(Entry.Fence silent, long sinceNanos) {
+        TableState before = head.peek().isSequencedBy(silent.term()) ? head.probe() : null;
+        if (before == null || !before.isSequencedBy(silent.term())) {
             return true;
         }
-        platform.sleep(QUIET);
-        TableState after = head.probe();
+        TableState after = before;
+        if (Math.min(platform.nanoTime() - sinceNanos, head.sinceLastMove().toNanos()) < 2 * QUIET.toNanos()) {
+            platform.sleep(QUIET);
+            after = head.probe();
+        }
         if (after.slot() == before.slot()) {
             takeOver(after);
         }
-        return !head.probe().isSequencedBy(silent.term());
+        return !head.peek().isSequencedBy(silent.term()) || !head.probe().isSequencedBy(silent.term());
     }
 
     private static LedgerlineException outcomeUnknown(String cause) {
@@ -186,9 +215,11 @@ final class Router {
         }
 
         private Request.Answer forward(Entry.Fence sequencer) {
-            if (silence.isOf(sequencer) && !peers.isAlive(sequencer.address())) {
+            long startNanos = platform.nanoTime();
+            silence.trying(sequencer, startNanos);
+            if (silence.isOf(sequencer) && !isAliveAfterAll(sequencer)) {
                 // It may hear this process without being heard, and each request sent would keep its log moving.
-                throw depose(sequencer) || !silence.isOf(sequencer)
+                throw depose(sequencer, startNanos) || !silence.isOf(sequencer)
                         ? new NotSequencerException()
                         : LedgerlineException.busy(
                                 "The table's sequencer does not answer this coordinator. Nothing was written. Try another.");
@@ -208,7 +239,7 @@ final class Router {
             }
             inDoubt = true;
             // Behind a fence, the copy that it may hold can do nothing more, and sending another is safe.
-            throw depose(sequencer) ? new NotSequencerException() : outcomeUnknown(problem);
+            throw depose(sequencer, startNanos) ? new NotSequencerException() : outcomeUnknown(problem);
         }
     }
 }

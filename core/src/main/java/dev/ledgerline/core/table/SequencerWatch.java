@@ -55,6 +55,7 @@ final class SequencerWatch {
             watched = sequencer;
             watchedSinceNanos = platform.nanoTime();
         }
+        long askedNanos = platform.nanoTime();
         if (!sequencer.address().isEmpty() && peers.isAlive(sequencer.address())) {
             router.silence().heard(sequencer);
             if (!sequencer.equals(witnessed)) {
@@ -65,7 +66,7 @@ final class SequencerWatch {
         }
         router.silence().missed(sequencer);
         if (router.silence().hasHeard(sequencer) || hasPassed(STRANGERS_GRACE, watchedSinceNanos)) {
-            router.deposeIfQuiet(sequencer);
+            router.deposeIfQuiet(sequencer, askedNanos);
         }
     }
 

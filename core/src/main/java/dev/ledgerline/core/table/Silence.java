@@ -7,6 +7,26 @@ import org.jspecify.annotations.Nullable;
 final class Silence {
     private volatile Entry.@Nullable Fence heard;
     private volatile Entry.@Nullable Fence silent;
+    private volatile @Nullable FirstTry firstTry;
+
+    private record FirstTry(Entry.Fence sequencer, long nanos) {}
+
+    void trying(Entry.Fence sequencer, long nowNanos) {
+        if (!hasTriedSince(sequencer, nowNanos)) {
+            firstTry = new FirstTry(sequencer, nowNanos);
+        }
+    }
+
+    /** Whether the first write for it was at {@code nanos} or before. */
+    boolean hasTriedSince(Entry.Fence sequencer, long nanos) {
+        FirstTry first = firstTry;
+        return first != null && first.sequencer().equals(sequencer) && nanos - first.nanos() >= 0;
+    }
+
+    /** The last sequencer that answered. */
+    Entry.@Nullable Fence lastHeard() {
+        return heard;
+    }
 
     void heard(Entry.Fence sequencer) {
         heard = sequencer;

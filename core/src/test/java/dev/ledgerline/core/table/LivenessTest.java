@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LivenessTest {
@@ -71,6 +73,58 @@ class LivenessTest {
             assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> mended.send(Edit.add("b", 1), CommitOptions.NONE));
             assertThat(mended.send(Edit.add("b", 1), CommitOptions.NONE)).isEqualTo(4);
             assertThat(mended.table().describe(At.newest()).sequencer()).isEqualTo("first");
+        }
+    }
+
+    @Test
+    void aSequencerThatIsMuteFromTheStartIsReplacedThoughItsLogMoves() {
+        assertThat(sequencerAfterAStrangerStaysSilent(false)).isEqualTo("second");
+    }
+
+    @Test
+    void aStrangerThatAnotherCoordinatorReachesIsLeftAlone() {
+        assertThat(sequencerAfterAStrangerStaysSilent(true)).isEqualTo("stranger");
+    }
+
+    private static String sequencerAfterAStrangerStaysSilent(boolean witnessed) {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node first = cluster.start("first");
+            Cluster.Node second = cluster.start("second");
+            Cluster.Node stranger = cluster.start("stranger");
+            first.append(1);
+            second.append(1);
+            stranger.table().router().takeOver(stranger.table().log().current());
+            if (witnessed) {
+                witness(cluster);
+            }
+            second.link = delivery -> {
+                cluster.clock.advance(Duration.ofSeconds(1));
+                stranger.send(Edit.add("meanwhile", 1), CommitOptions.NONE);
+                return CUT.carry(delivery);
+            };
+            writeWhileWatched(cluster, second, stranger);
+
+            if (witnessed) {
+                assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> second.send(Edit.add("b", 1), CommitOptions.NONE));
+            } else {
+                assertThat(second.send(Edit.add("b", 1), CommitOptions.NONE)).isEqualTo(5);
+            }
+            return second.table().describe(At.newest()).sequencer();
+        }
+    }
+
+    @Test
+    void writesThatComeLateToATakeoverAskTheStoreNothing() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node successor = cluster.start("successor");
+            TableState seen = successor.table().log().current();
+            successor.table().router().takeOver(seen);
+            Router router = successor.table().router();
+            List<StoreStep> steps = successor.store.recordSteps();
+
+            router.takeOver(seen);
+            assertThat(router.deposeIfQuiet(seen.sequencer(), 0)).isTrue();
+            assertThat(steps).isEmpty();
         }
     }
 

@@ -107,7 +107,11 @@ public final class HttpPeers implements Peers, AutoCloseable {
 
     private Request newRequest(String address, String table, String rest) {
         start();
-        Request request = http.newRequest(address + PeerRoutes.TABLES + URIUtil.encodePath(table) + rest);
+        Request request = http.newRequest(address + PeerRoutes.TABLES + URIUtil.encodePath(table) + rest)
+                .onResponseSuccess(response -> {
+                    pings.replied(address);
+                    lastChances.replied(address);
+                });
         if (tokens != null) {
             String authorization = "Bearer " + tokens.own();
             request.headers(headers -> headers.put(HttpHeader.AUTHORIZATION, authorization));
@@ -128,12 +132,15 @@ public final class HttpPeers implements Peers, AutoCloseable {
     }
 
     private ContentResponse await(String address, Request request, CompletableFuture<ContentResponse> reply) {
+        long startNanos = System.nanoTime();
         try {
             while (true) {
                 try {
                     return reply.get(Pings.INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException slow) {
-                    if (!isAlive(address) && !reply.isDone()) {
+                    // A new ping would take its whole time again, while the table has long had another sequencer.
+                    if ((pings.hasFailedSince(address, startNanos) || !isAliveOrAnswers(address, reply))
+                            && !reply.isDone()) {
                         throw abandon(address, request, new IOException("it does not answer pings"));
                     }
                 }
@@ -144,6 +151,12 @@ public final class HttpPeers implements Peers, AutoCloseable {
             Thread.currentThread().interrupt();
             throw abandon(address, request, e);
         }
+    }
+
+    private boolean isAliveOrAnswers(String address, CompletableFuture<ContentResponse> reply) {
+        return pings.answer(address)
+                .applyToEither(reply.handle((content, failure) -> true), alive -> alive)
+                .join();
     }
 
     private static PeerUnreachableException abandon(String address, Request request, Exception cause) {

@@ -96,6 +96,16 @@ class HttpPeersTest {
         assertThat(peers.slotsAfter(address, "t", -1, 0, Duration.ofMinutes(1))).isEmpty();
     }
 
+    @Test
+    void aPeerThatLeavesPingsWaitingIsAliveWhileItAnswersCalls() {
+        String address = serve(neverAnswered -> {}, call -> call.send(200, MediaTypes.BYTES, MESSAGE));
+        CompletableFuture<Boolean> alive = CompletableFuture.supplyAsync(() -> peers.isAlive(address));
+        while (!alive.isDone()) {
+            assertThat(peers.call(address, "t", MESSAGE)).isEqualTo(MESSAGE);
+        }
+        assertThat(alive.join()).isTrue();
+    }
+
     private static void refuse(Exchange exchange) {
         throw LedgerlineException.busy("Not now.");
     }
