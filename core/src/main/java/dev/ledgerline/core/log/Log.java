@@ -58,22 +58,30 @@ public final class Log {
 
     /** Returns null if the slot is absent, which a cache never decides. */
     public @Nullable Slot read(long number) {
+        return read(number, true);
+    }
+
+    private @Nullable Slot read(long number, boolean keep) {
         Slot cached = resources.cache().peek(new CacheKey(this, number));
         if (cached != null) {
             return cached;
         }
         byte[] bytes =
                 watched(() -> Optional.ofNullable(store.read(nameOf(number)))).orElse(null);
-        return bytes == null ? null : open(number, bytes);
+        return bytes == null ? null : keep ? open(number, bytes) : decode(number, bytes);
     }
 
     /** Decodes a slot's stored bytes, wherever they came from. */
     public Slot open(long number, byte[] bytes) {
+        return remember(decode(number, bytes), bytes.length);
+    }
+
+    private static Slot decode(long number, byte[] bytes) {
         Slot slot = Envelope.SLOT.open(nameOf(number), bytes, Slot.class);
         if (slot.number() != number) {
             throw new CorruptException(nameOf(number), "it holds slot " + slot.number());
         }
-        return remember(slot, bytes.length);
+        return slot;
     }
 
     /** Whether reads have been failing or hanging for longer than {@code period}. */
@@ -108,7 +116,12 @@ public final class Log {
      * is absent. The longer it goes on, the further it reads ahead.
      */
     public void readFrom(long first, long last, Predicate<Slot> reader) {
-        readInRounds(first, last, reader);
+        readInRounds(first, last, true, reader);
+    }
+
+    /** Like {@link #readFrom}, for slots that nobody is likely to want again, and that would only crowd the cache. */
+    public void readOnceFrom(long first, long last, Predicate<Slot> reader) {
+        readInRounds(first, last, false, reader);
     }
 
     /**
@@ -123,13 +136,13 @@ public final class Log {
             return true;
         };
         if (!store.isRemote()) {
-            return readInRounds(first, Long.MAX_VALUE - 1, all) - first;
+            return readInRounds(first, Long.MAX_VALUE - 1, true, all) - first;
         }
         for (long next = first; ; ) {
             long from = next;
             List<Long> listed = watched(() -> list(from, LISTED_SLOTS));
             long last = listed.isEmpty() ? from - 1 : listed.get(listed.size() - 1);
-            next = readInRounds(from, last, all);
+            next = readInRounds(from, last, true, all);
             if (next <= last || listed.size() < LISTED_SLOTS) {
                 return next - first;
             }
@@ -137,7 +150,7 @@ public final class Log {
     }
 
     /** Returns the number of the slot at which it stopped. */
-    private long readInRounds(long first, long last, Predicate<Slot> reader) {
+    private long readInRounds(long first, long last, boolean keep, Predicate<Slot> reader) {
         long next = first;
         while (next <= last) {
             long from = next;
@@ -146,9 +159,9 @@ public final class Log {
             int count = (int) Math.min(last - from + 1, Math.max(1, Math.min(width, MAX_READ_AHEAD)));
             @Nullable Slot[] slots = new Slot[count];
             if (count == 1) {
-                slots[0] = read(from);
+                slots[0] = read(from, keep);
             } else {
-                resources.cores().forEachBlocking(count, i -> slots[i] = read(from + i));
+                resources.cores().forEachBlocking(count, i -> slots[i] = read(from + i, keep));
             }
             for (Slot slot : slots) {
                 if (slot == null || !reader.test(slot)) {

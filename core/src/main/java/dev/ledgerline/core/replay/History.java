@@ -1,6 +1,8 @@
 package dev.ledgerline.core.replay;
 
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.memory.Allowance;
+import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
@@ -26,6 +28,8 @@ public final class History {
 
     private static final long LEG_TAIL_BYTES = 4 << 20;
     private static final int LEG_STORED_RUNS = 128;
+    /** The longest tail that a sequencer allows, and a round of full slots. */
+    private static final long REPLAY_BYTES = 16 << 20;
 
     private final Storage storage;
     private final Log log;
@@ -60,17 +64,27 @@ public final class History {
         });
     }
 
-    /** The state at an earlier version of the table of {@code head}. */
-    public TableState at(TableState head, long version) {
+    /**
+     * Runs {@code work} on the state at an earlier version of the table of {@code head}. The replay, and then the
+     * state's tail until the work ends, count against the process's allowance for them.
+     */
+    public <T> T at(TableState head, long version, Function<TableState, T> work) {
         Set<RunId> found = Set.copyOf(suspects);
-        return storage.resources()
-                .cache()
-                .get(
-                        new CacheKey(
-                                this, head.createdSlot(), version, head.upkeep().damaged(), found),
-                        () -> replayTo(head, version, found),
-                        state -> state.layout().tailBytes()
-                                + 4096L * state.files().runs().size());
+        CacheKey key =
+                new CacheKey(this, head.createdSlot(), version, head.upkeep().damaged(), found);
+        Cache cache = storage.resources().cache();
+        TableState cached = cache.peek(key);
+        try (Allowance.Share share =
+                storage.resources().replays().take(cached == null ? REPLAY_BYTES : bytesOf(cached))) {
+            TableState state =
+                    cached != null ? cached : cache.get(key, () -> replayTo(head, version, found), History::bytesOf);
+            share.keep(bytesOf(state));
+            return work.apply(state);
+        }
+    }
+
+    private static long bytesOf(TableState state) {
+        return state.layout().tailBytes() + 4096L * state.files().runs().size();
     }
 
     /** Like {@link #at}, but always from the store's roots as they are now. */

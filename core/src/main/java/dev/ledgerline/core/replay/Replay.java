@@ -76,7 +76,7 @@ public final class Replay {
 
     private TableState readUntil(TableState head, Predicate<TableState> arrived, Consumer<Slot> step) {
         if (!arrived.test(state)) {
-            log.readFrom(state.slot() + 1, head.slot(), slot -> {
+            log.readOnceFrom(state.slot() + 1, head.slot(), slot -> {
                 step.accept(slot);
                 return !arrived.test(state);
             });

@@ -15,11 +15,16 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Finds versions in the log, by number or by time, and knows which of them retention has expired. Thread-safe. */
 public final class Versions {
     private final Log log;
     private final Platform platform;
+    private volatile @Nullable Landmark retained;
+
+    /** No version of this table from {@code version} on was replaced before {@code timeMillis}. */
+    private record Landmark(long createdSlot, long version, long timeMillis) {}
 
     public Versions(Log log, Platform platform) {
         this.log = log;
@@ -32,10 +37,26 @@ public final class Versions {
             throw LedgerlineException.notFound(
                     "There is no version " + version + "; the newest is " + head.version() + ".");
         }
-        if (version < head.oldestVersion()
-                || (version < head.version() && slotOf(head, version + 1).timeMillis() < cutoffMillis(head))) {
+        if (version < head.oldestVersion() || (version < head.version() && hasExpired(head, version))) {
             throw expired("Version " + version, head);
         }
+    }
+
+    /** A search reads a dozen slots in turn, so the oldest version that one found retained answers for later ones. */
+    private boolean hasExpired(TableState head, long version) {
+        long cutoffMillis = cutoffMillis(head);
+        Landmark known = retained;
+        if (known != null
+                && known.createdSlot() == head.createdSlot()
+                && known.version() <= version
+                && known.timeMillis() >= cutoffMillis) {
+            return false;
+        }
+        long replacedMillis = slotOf(head, version + 1).timeMillis();
+        if (replacedMillis >= cutoffMillis) {
+            retained = new Landmark(head.createdSlot(), version, replacedMillis);
+        }
+        return replacedMillis < cutoffMillis;
     }
 
     public long oldestRetained(TableState head) {

@@ -9,6 +9,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
+import java.util.function.Function;
 
 /** The parts that read and write one table's log, wired together. */
 public record TableLog(
@@ -37,10 +38,15 @@ public record TableLog(
 
     /** The state at {@code version}, whether or not retention has expired it. */
     public TableState at(TableState newest, long version) {
+        return at(newest, version, Function.identity());
+    }
+
+    /** Runs {@code work} on that state, whose memory stays counted meanwhile. */
+    public <T> T at(TableState newest, long version, Function<TableState, T> work) {
         if (version < newest.oldestVersion()) {
             throw Versions.expired("Version " + version, newest);
         }
-        return version == newest.version() ? newest : history.at(newest, version);
+        return version == newest.version() ? work.apply(newest) : history.at(newest, version, work);
     }
 
     public long nowMillis() {

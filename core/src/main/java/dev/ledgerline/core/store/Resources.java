@@ -1,5 +1,6 @@
 package dev.ledgerline.core.store;
 
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.platform.Cores;
@@ -7,7 +8,8 @@ import dev.ledgerline.core.platform.Platform;
 import java.nio.file.Path;
 
 /** What one process has, for all its tables together. */
-public record Resources(Platform platform, Cores cores, MemoryBudget memory, Cache cache, LocalDisk disk)
+public record Resources(
+        Platform platform, Cores cores, MemoryBudget memory, Cache cache, Allowance replays, LocalDisk disk)
         implements AutoCloseable {
 
     /** The rest is for the collector to work in, and for what is not counted: libraries and short-lived objects. */
@@ -40,7 +42,9 @@ public record Resources(Platform platform, Cores cores, MemoryBudget memory, Cac
     public static Resources of(Platform platform, Cores cores, long heapBytes, LocalDisk disk) {
         long counted = heapBytes * COUNTED_PERCENT / 100 - Math.min(FIXED_BYTES, heapBytes / 16);
         long budget = Math.min(counted * 5 / 9, BUFFERS_FIRST_BYTES + counted * 2 / 5);
-        return new Resources(platform, cores, new MemoryBudget(budget, platform), new Cache(counted - budget), disk);
+        Allowance replays = new Allowance("reads of older versions", counted / 8, platform);
+        return new Resources(
+                platform, cores, new MemoryBudget(budget, platform), new Cache(counted - budget), replays, disk);
     }
 
     private static Cores coresFor(long heapBytes) {

@@ -238,7 +238,7 @@ public final class Table {
                     ? at.version()
                     : table.versions().at(head, Objects.requireNonNull(at.timestamp()));
             table.versions().requireRetained(head, version);
-            return work.apply(head, table.at(head, version));
+            return table.at(head, version, state -> work.apply(head, state));
         });
     }
 

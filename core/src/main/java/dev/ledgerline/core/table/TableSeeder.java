@@ -32,7 +32,14 @@ public final class TableSeeder {
             Store root, Resources resources, String name, TableDefinition definition, Instant createdAt) {
         SetClock clock = new SetClock(resources.platform(), createdAt);
         Ledger ledger = Ledger.embedded(
-                root, new Resources(clock, resources.cores(), resources.memory(), resources.cache(), resources.disk()));
+                root,
+                new Resources(
+                        clock,
+                        resources.cores(),
+                        resources.memory(),
+                        resources.cache(),
+                        resources.replays(),
+                        resources.disk()));
         return new TableSeeder(clock, ledger, ledger.create(name, definition));
     }
 

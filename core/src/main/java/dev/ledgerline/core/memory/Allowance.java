@@ -1,0 +1,85 @@
+package dev.ledgerline.core.memory;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.Platform;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Semaphore;
+
+/**
+ * A bound on what one kind of work holds at once, apart from the {@link MemoryBudget}: that work goes on to reserve
+ * buffers, and must not find them taken by its own kind. Waiters are served in order. Thread-safe.
+ */
+public final class Allowance {
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+
+    private final String what;
+    private final long totalBytes;
+    private final Platform platform;
+    private final Deque<Share> waiting = new ArrayDeque<>();
+    private long usedBytes;
+
+    /** What one piece of work holds. */
+    public final class Share implements AutoCloseable {
+        private final Semaphore granted = new Semaphore(0);
+        private long bytes;
+
+        private Share(long bytes) {
+            this.bytes = bytes;
+        }
+
+        /** Gives back all but {@code needed}. */
+        public void keep(long needed) {
+            synchronized (Allowance.this) {
+                long kept = Math.min(bytes, needed);
+                usedBytes -= bytes - kept;
+                bytes = kept;
+                grant();
+            }
+        }
+
+        @Override
+        public void close() {
+            keep(0);
+        }
+    }
+
+    /** @param what names the work in a refusal */
+    public Allowance(String what, long bytes, Platform platform) {
+        this.what = what;
+        this.totalBytes = bytes;
+        this.platform = platform;
+    }
+
+    /** Waits a bounded time, and then answers {@code busy}. Work that needs more than there is runs alone. */
+    public Share take(long bytes) {
+        Share share = new Share(Math.min(bytes, totalBytes));
+        synchronized (this) {
+            waiting.addLast(share);
+            grant();
+        }
+        if (!share.granted.tryAcquire() && !platform.acquire(share.granted, LONGEST_WAIT) && withdraw(share)) {
+            throw LedgerlineException.busy("The memory for " + what + " is all in use. Try again, or raise --memory.");
+        }
+        return share;
+    }
+
+    public synchronized long usedBytes() {
+        return usedBytes;
+    }
+
+    private synchronized boolean withdraw(Share share) {
+        boolean withdrawn = waiting.remove(share);
+        grant();
+        return withdrawn;
+    }
+
+    private void grant() {
+        while (!waiting.isEmpty() && usedBytes + waiting.getFirst().bytes <= totalBytes) {
+            Share next = waiting.removeFirst();
+            usedBytes += next.bytes;
+            next.granted.release();
+        }
+    }
+}
