@@ -40,17 +40,6 @@ final class KeptCopies {
                 .build();
     }
 
-    boolean covers(String key, long offset, long length) {
-        KeptCopy copy = find(key);
-        return copy != null && copy.covers(offset, length);
-    }
-
-    /** Returns false if any of the range is not here. */
-    boolean read(String key, long offset, byte[] into, int at, int length) {
-        KeptCopy copy = find(key);
-        return copy != null && copy.read(offset, into, at, length);
-    }
-
     /** Returns false if there was no room. */
     boolean keep(String key, String owner, Supplier<List<Span>> wanted) {
         if (find(key) != null) {
@@ -85,9 +74,10 @@ final class KeptCopies {
         known.invalidate(key);
     }
 
-    private @Nullable KeptCopy find(String key) {
+    @Nullable
+    KeptCopy find(String key) {
         KeptCopy copy = known.get(key, this::load).orElse(null);
-        return copy == null || copy.file().isGone() ? null : copy;
+        return copy == null || copy.isGone() ? null : copy;
     }
 
     private Optional<KeptCopy> load(String key) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.core.store.CacheFile;
 import dev.ledgerline.core.store.LocalDisk;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Store.Span;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * each one's offset and length, their number, and a checksum of that table and the object's location. It gets its name
  * only once it is whole. Immutable.
  */
-final class KeptCopy {
+final class KeptCopy implements Store.Copy {
     private static final int MOST_SPANS = 4096;
     private static final int SPAN_BYTES = 2 * Integer.BYTES;
     private static final int TRAILER_BYTES = 2 * Integer.BYTES;
@@ -108,12 +109,18 @@ final class KeptCopy {
         return position >= 0 && position + length <= positions[span + 1] ? position : -1;
     }
 
-    boolean covers(long offset, long length) {
-        return !file.isGone() && positionOf(offset, length) >= 0;
+    @Override
+    public boolean isGone() {
+        return file.isGone();
     }
 
-    /** Returns false if any of the range is not here. */
-    boolean read(long offset, byte[] into, int at, int length) {
+    @Override
+    public boolean covers(long offset, long length) {
+        return positionOf(offset, length) >= 0;
+    }
+
+    @Override
+    public boolean read(long offset, byte[] into, int at, int length) {
         long position = positionOf(offset, length);
         return position >= 0 && file.read(position, into, at, length);
     }

@@ -31,20 +31,13 @@ final class S3Store implements Store {
     private static final long USUAL_WHOLE_READ_BYTES = 64 << 10;
 
     private final Bucket bucket;
-    private final @Nullable Resources resources;
     private final @Nullable RangeCache cache;
     private final @Nullable KeptCopies copies;
 
     S3Store(Bucket bucket, @Nullable Resources resources) {
-        this(bucket, resources, true);
-    }
-
-    private S3Store(Bucket bucket, @Nullable Resources resources, boolean keepsCopies) {
         this.bucket = bucket;
-        this.resources = resources;
         this.cache = resources == null ? null : new RangeCache(bucket, resources);
-        this.copies =
-                resources == null || cache == null || !keepsCopies ? null : new KeptCopies(bucket, cache, resources);
+        this.copies = resources == null || cache == null ? null : new KeptCopies(bucket, cache, resources);
     }
 
     @Override
@@ -76,9 +69,7 @@ final class S3Store implements Store {
         if (offset < 0) {
             throw CorruptException.shorterThan(name, offset + length);
         }
-        if (length == 0
-                || (copies != null && copies.read(name, offset, into, at, length))
-                || (cache != null && cache.read(name, offset, into, at, length))) {
+        if (length == 0 || (cache != null && cache.read(name, offset, into, at, length))) {
             return;
         }
         long received =
@@ -90,7 +81,7 @@ final class S3Store implements Store {
 
     @Override
     public void readAhead(String name, long offset, long length) {
-        if (cache != null && !isKept(name, offset, length)) {
+        if (cache != null) {
             cache.readAhead(name, offset, length);
         }
     }
@@ -102,11 +93,8 @@ final class S3Store implements Store {
 
     @Override
     public void fetchAll(List<Range> ranges) {
-        List<Range> unkept = ranges.stream()
-                .filter(range -> !isKept(range.name(), range.offset(), range.length()))
-                .toList();
-        if (cache != null && !unkept.isEmpty()) {
-            cache.fetchAll(unkept);
+        if (cache != null) {
+            cache.fetchAll(ranges);
         }
     }
 
@@ -115,13 +103,9 @@ final class S3Store implements Store {
         return copies != null && copies.keep(Names.checked(name), owner, spans);
     }
 
-    private boolean isKept(String name, long offset, long length) {
-        return copies != null && copies.covers(name, offset, length);
-    }
-
     @Override
-    public Store afresh() {
-        return new S3Store(bucket, resources, false);
+    public @Nullable Copy copyOf(String name) {
+        return copies == null ? null : copies.find(name);
     }
 
     @Override

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An object that is deleted behind the store's back shows which reads the copy answers. */
 class KeptCopiesTest {
     private static final byte[] CONTENT = randomBytes(2_000_000);
     private static final List<Span> SPANS =
@@ -58,11 +57,10 @@ class KeptCopiesTest {
         direct.delete(List.of("part"));
 
         assertThat(store.keep("part", "run", List::of)).isTrue();
-        SPANS.forEach(span -> assertReads("part", span));
-        assertReads("part", new Span(150_003, 2));
-        assertAsksS3(store, new Span(100_000, 60_000));
-        assertAsksS3(store, new Span(9, 5));
-        assertAsksS3(store.afresh(), SPANS.get(0));
+        SPANS.forEach(span -> assertCopied("part", span));
+        assertCopied("part", new Span(150_003, 2));
+        assertNotCopied(store, new Span(100_000, 60_000));
+        assertNotCopied(store, new Span(9, 5));
     }
 
     @Test
@@ -76,7 +74,7 @@ class KeptCopiesTest {
         store.keep("own", "run", () -> SPANS);
         restart();
 
-        SPANS.forEach(span -> assertReads("own", span));
+        SPANS.forEach(span -> assertCopied("own", span));
     }
 
     @Test
@@ -90,7 +88,7 @@ class KeptCopiesTest {
             assertReads("other" + other, new Span(0, CONTENT.length));
         }
 
-        SPANS.forEach(span -> assertReads("part", span));
+        SPANS.forEach(span -> assertCopied("part", span));
     }
 
     @Test
@@ -112,7 +110,7 @@ class KeptCopiesTest {
         restart();
         direct.delete(List.of("part"));
 
-        assertAsksS3(store, SPANS.get(0));
+        assertNotCopied(store, SPANS.get(0));
     }
 
     @Test
@@ -120,7 +118,7 @@ class KeptCopiesTest {
         store.keep("part", "run", () -> SPANS);
         restart();
 
-        assertAsksS3(Stores.open(S3Server.shared().newLocation(), resources), SPANS.get(0));
+        assertNotCopied(Stores.open(S3Server.shared().newLocation(), resources), SPANS.get(0));
     }
 
     @Test
@@ -133,7 +131,7 @@ class KeptCopiesTest {
             Files.write(file, fromEnd % 3 == 0 ? Arrays.copyOf(bytes, bytes.length - fromEnd) : bytes);
             restart();
 
-            assertReads("part", SPANS.get(1));
+            assertNotCopied(store, SPANS.get(1));
             assertThat(copies()).isEmpty();
         }
     }
@@ -164,9 +162,15 @@ class KeptCopiesTest {
         assertThat(bytes).isEqualTo(Arrays.copyOfRange(CONTENT, (int) span.offset(), (int) span.end()));
     }
 
-    private static void assertAsksS3(Store store, Span span) {
+    private void assertCopied(String name, Span span) {
         byte[] bytes = new byte[(int) span.length()];
-        assertThatThrownBy(() -> store.read("part", span.offset(), bytes, 0, bytes.length))
-                .isInstanceOf(CorruptException.class);
+        assertThat(store.copyOf(name).read(span.offset(), bytes, 0, bytes.length))
+                .isTrue();
+        assertThat(bytes).isEqualTo(Arrays.copyOfRange(CONTENT, (int) span.offset(), (int) span.end()));
+    }
+
+    private static void assertNotCopied(Store store, Span span) {
+        Store.Copy copy = store.copyOf("part");
+        assertThat(copy != null && copy.covers(span.offset(), span.length())).isFalse();
     }
 }

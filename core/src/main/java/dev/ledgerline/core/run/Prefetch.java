@@ -42,7 +42,17 @@ public final class Prefetch {
         }
     }
 
+    /** Such a run comes whole in the first round, which takes less time than the other two would. */
+    private static final int SMALL_RUN_BYTES = 4 << 20;
+
     private final List<Need> needs = new ArrayList<>();
+
+    /** The run if it is small and new to this process, as a busy table's are several times a second. */
+    public void addIfSmall(Run run) {
+        if (run.isRemote() && isSmall(run) && run.object(0).copy() == null) {
+            needs.add(new Need(run, 0, (part, out) -> {}, (part, out) -> {}));
+        }
+    }
 
     /** The entries of these rows, and all their statistics if asked. */
     public void addRows(Run run, RoaringBitmap rows, boolean withStats) {
@@ -51,7 +61,10 @@ public final class Prefetch {
         }
         for (long row = rows.nextValue(0); row >= 0; ) {
             int number = run.partOf((int) row);
-            needs.add(new Need(run, number, Prefetch::visitEntryIndexes, (part, out) -> visitPages(part, rows, out)));
+            if (run.object(number).copy() == null) {
+                needs.add(
+                        new Need(run, number, Prefetch::visitEntryIndexes, (part, out) -> visitPages(part, rows, out)));
+            }
             if (withStats) {
                 addBlocks(run, number, run.streams(), part -> block -> holdsAny(part, block, rows));
             }
@@ -77,11 +90,23 @@ public final class Prefetch {
         }
         round((need, out) -> {
             if (need.run.object(need.number).kept(RunObject.FOOTER, false) == null) {
-                need.run.visitFooter(need.number, out);
+                visitFirst(need.run, need.number, out);
             }
         });
         round((need, out) -> need.indexes.accept(need.part(), out));
         round((need, out) -> need.contents.accept(need.part(), out));
+    }
+
+    private static void visitFirst(Run run, int number, Extents.Stretches out) {
+        if (isSmall(run) && run.object(number).copy() == null) {
+            out.accept(0, run.ref().bytes());
+        } else {
+            run.visitFooter(number, out);
+        }
+    }
+
+    private static boolean isSmall(Run run) {
+        return run.partCount() == 1 && run.ref().bytes() <= SMALL_RUN_BYTES;
     }
 
     private void round(BiConsumer<Need, Extents.Stretches> step) {
@@ -89,8 +114,12 @@ public final class Prefetch {
         for (Need need : needs) {
             RunObject object = need.run.object(need.number);
             Store store = Objects.requireNonNull(object.remoteStore());
-            step.accept(need, (offset, length) -> ranges.computeIfAbsent(store, unused -> new ArrayList<>())
-                    .add(new Store.Range(object.name(), offset, length)));
+            step.accept(need, (offset, length) -> {
+                if (!object.isCopied(offset, length)) {
+                    ranges.computeIfAbsent(store, unused -> new ArrayList<>())
+                            .add(new Store.Range(object.name(), offset, length));
+                }
+            });
         }
         ranges.forEach(Store::fetchAll);
     }

@@ -33,6 +33,16 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
     /** The store, if reading it costs a request. */
     abstract @Nullable Store remoteStore();
 
+    /** What the local disk keeps of a remote object: at least all but its blocks. */
+    Store.@Nullable Copy copy() {
+        return null;
+    }
+
+    final boolean isCopied(long offset, long length) {
+        Store.Copy copy = copy();
+        return copy != null && copy.covers(offset, length);
+    }
+
     /** The same object, which reads every section anew and leaves the shared cache alone. */
     abstract RunObject uncached();
 

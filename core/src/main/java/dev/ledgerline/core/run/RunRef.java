@@ -142,6 +142,15 @@ public final class RunRef {
         visitor.accept(footerOffset, footerLength);
     }
 
+    /** Equal references may differ in all but the id, if one comes from a client. */
+    boolean agreesWith(RunRef other) {
+        return rows == other.rows
+                && parts == other.parts
+                && bytes == other.bytes
+                && footerOffset == other.footerOffset
+                && footerLength == other.footerLength;
+    }
+
     Footer footerIn(RunObject root) {
         return root.footer(footerOffset, footerLength, rows);
     }

@@ -14,6 +14,11 @@ public final class Runs {
     private static final int FETCHED_WHOLE_BYTES = 1 << 20;
     private static final int PARTS_FETCHED_AT_ONCE = 12;
 
+    /** With its name and its share of the manifest. */
+    private static final int OPEN_OBJECT_BYTES = 400;
+
+    private record Key(RunId run, Store store) {}
+
     private final Store store;
     private final String location;
     private final Resources resources;
@@ -32,12 +37,22 @@ public final class Runs {
         return resources;
     }
 
-    /** Reads nothing yet. Keeping the result saves a little work on each later use. */
+    /** Reads nothing yet. */
     public Run open(RunRef ref) {
         Run inline = ref.inlineRun();
-        return inline != null
-                ? inline
-                : new Run(ref, part -> new StoredObject(ref.id(), part, store, location, resources.cache()));
+        if (inline != null) {
+            return inline;
+        }
+        // Finding an object's local copy costs more than reading a page from it, so plans share the open runs.
+        Key key = new Key(ref.id(), store);
+        Run run = store.isRemote() ? resources.cache().peek(key) : null;
+        if (run == null || !run.ref().agreesWith(ref)) {
+            run = new Run(ref, part -> new StoredObject(ref.id(), part, store, location, resources.cache()));
+            if (store.isRemote()) {
+                resources.cache().put(key, run, (ref.parts() + 1L) * OPEN_OBJECT_BYTES);
+            }
+        }
+        return run;
     }
 
     /** Begins a run. If it ends within {@code inlineLimitBytes} it is not stored: its reference carries it. */

@@ -13,6 +13,8 @@ final class StoredObject extends RunObject {
     /** Made on first use, which a look-up in the cache does not need. A race does no harm. */
     private @Nullable String name;
 
+    private volatile Store.@Nullable Copy copy;
+
     /** With the location, since a copied table has runs of the same names. */
     private record Key(long runHigh, long runLow, int part, int number, String location) {
         @Override
@@ -58,8 +60,22 @@ final class StoredObject extends RunObject {
     @Override
     void read(long offset, int length, ByteSink buffer, ByteSource into) {
         buffer.reserve(length + ByteSource.SLACK_BYTES);
-        store.read(name(), offset, buffer.bytes, 0, length);
+        Store.Copy near = copy();
+        if (near == null || !near.read(offset, buffer.bytes, 0, length)) {
+            store.read(name(), offset, buffer.bytes, 0, length);
+        }
         into.wrap(buffer.bytes, 0, length);
+    }
+
+    /** An uncached object is read to learn what the store holds. */
+    @Override
+    Store.@Nullable Copy copy() {
+        Store.Copy known = copy;
+        if ((known == null || known.isGone()) && cache != null && store.isRemote()) {
+            known = store.copyOf(name());
+            copy = known;
+        }
+        return known;
     }
 
     @Override
@@ -69,7 +85,9 @@ final class StoredObject extends RunObject {
 
     @Override
     void prefetch(long offset, long length) {
-        store.readAhead(name(), offset, length);
+        if (!isCopied(offset, length)) {
+            store.readAhead(name(), offset, length);
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.ledgerline.core.condition.Rule;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.platform.Cores.Priority;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.Prefetch;
 import dev.ledgerline.core.scan.index.Section;
 import dev.ledgerline.core.scan.interval.FacetStreams;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ final class Pruner implements AutoCloseable {
     private final IndexUse indexUse;
     private final AtomicLong rowsExamined = new AtomicLong();
     private List<Task> remaining = new ArrayList<>();
+    private boolean begun;
     private boolean scansInFull;
     private boolean patient;
     private boolean mayPostpone;
@@ -119,6 +121,13 @@ final class Pruner implements AutoCloseable {
 
     /** The next wave's finds, which may be none. */
     List<Found> nextWave() {
+        if (!begun) {
+            // On this thread, since a core that waited for the store would hold up other plans too.
+            Prefetch prefetch = new Prefetch();
+            files.forEach(run -> prefetch.addIfSmall(run.run()));
+            prefetch.await();
+            begun = true;
+        }
         List<Found> found = new ArrayList<>();
         if (!scansInFull) {
             runWave(found);

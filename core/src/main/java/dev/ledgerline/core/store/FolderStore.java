@@ -66,8 +66,8 @@ final class FolderStore implements Store {
     }
 
     @Override
-    public Store afresh() {
-        return new FolderStore(parent.afresh(), folder);
+    public @Nullable Copy copyOf(String name) {
+        return parent.copyOf(prefix + name);
     }
 
     @Override

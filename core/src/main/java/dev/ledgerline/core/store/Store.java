@@ -20,7 +20,17 @@ public interface Store {
     /** Some bytes of an object. */
     record Range(String name, long offset, long length) {}
 
-    /** The same, where the object goes without saying. */
+    /** Some of an object on the local disk, from which it may be evicted at any moment. Thread-safe. */
+    interface Copy {
+        boolean isGone();
+
+        boolean covers(long offset, long length);
+
+        /** Returns false if any of the range is not here. */
+        boolean read(long offset, byte[] into, int at, int length);
+    }
+
+    /** Some bytes of an object that goes without saying. */
     record Span(long offset, long length) {
         public long end() {
             return offset + length;
@@ -85,9 +95,9 @@ public interface Store {
         return true;
     }
 
-    /** The same store, without anything that has been cached so far. For finding out what it really holds. */
-    default Store afresh() {
-        return this;
+    /** What {@link #keep} has copied of an object, or null. Ranged reads do not look there. */
+    default @Nullable Copy copyOf(String name) {
+        return null;
     }
 
     /**

@@ -6,6 +6,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +17,11 @@ final class Indexing {
     private Indexing() {}
 
     static void ahead(Storage storage, Planner planner, TableState state, Change change) {
-        for (RunRef ref : change.adds()) {
+        ahead(storage, planner, state, change.adds());
+    }
+
+    static void ahead(Storage storage, Planner planner, TableState state, List<RunRef> runs) {
+        for (RunRef ref : runs) {
             if (!ref.isInline()) {
                 try {
                     planner.prepare(storage.runs().open(ref), storage.open(state.files()));

@@ -7,6 +7,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.Findings;
+import dev.ledgerline.core.upkeep.Compactor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +17,11 @@ sealed interface Request {
     /** The answer where there is no version or task to give. */
     long NOTHING = -1;
 
-    /** A number, and the compaction that was handed out, if any. */
-    record Answer(long number, @Nullable RunId job) {
+    /** A number, and the compaction that was handed out or the run that is shown, if any. */
+    record Answer(
+            long number, @Nullable RunId job, @Nullable RunRef run) {
         static Answer of(long number) {
-            return new Answer(number, null);
+            return new Answer(number, null, null);
         }
     }
 
@@ -93,7 +95,17 @@ sealed interface Request {
     record TakeCompaction() implements Request {
         @Override
         public Answer answer(Desk desk) {
-            return new Answer(0, desk.compactor().offers().take());
+            return new Answer(0, desk.compactor().offers().take(), null);
+        }
+    }
+
+    record Preview(
+            String coordinator,
+            Compactor.Lane lane,
+            @Nullable RunId ready) implements Request {
+        @Override
+        public Answer answer(Desk desk) {
+            return new Answer(0, null, desk.compactor().previews(lane).visit(coordinator, ready));
         }
     }
 

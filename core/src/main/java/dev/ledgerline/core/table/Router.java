@@ -12,6 +12,7 @@ import dev.ledgerline.core.sequence.Witnesses;
 import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a request carried out by the table's sequencer: here, by the coordinator that the log names, or here after a
@@ -59,6 +60,24 @@ final class Router {
             // "Nothing was written" would be true only of the last attempt.
             throw delivery.inDoubt && e.code() == ErrorCode.BUSY ? outcomeUnknown(e.detail()) : e;
         }
+    }
+
+    /** For a request that can be done without: one call, and no takeover. Null unless another process answered it. */
+    Request.@Nullable Answer tryAsk(TableState state, Request request) {
+        Entry.Fence sequencer = state.sequencer();
+        try {
+            return sequencer == null || !canCall(sequencer.address()) || silence.isOf(sequencer)
+                    ? null
+                    : call(sequencer, request).value();
+        } catch (PeerUnreachableException | LedgerlineException e) {
+            return null;
+        }
+    }
+
+    private Reply call(Entry.Fence sequencer, Request request) {
+        byte[] sealed = Envelope.MESSAGE.seal(new Forwarded(sequencer.term(), request));
+        byte[] message = peers.call(sequencer.address(), table.name(), sealed);
+        return Envelope.MESSAGE.open("the reply of " + sequencer.address(), message, Reply.class);
     }
 
     /** A request is passed on once only, so that no copy of it outlives its sender's takeover. */
@@ -226,9 +245,7 @@ final class Router {
             }
             String problem;
             try {
-                byte[] sealed = Envelope.MESSAGE.seal(new Forwarded(sequencer.term(), request));
-                byte[] message = peers.call(sequencer.address(), table.name(), sealed);
-                Reply reply = Envelope.MESSAGE.open("the reply of " + sequencer.address(), message, Reply.class);
+                Reply reply = call(sequencer, request);
                 if (!reply.isStoreTrouble()) {
                     silence.heard(sequencer);
                     return reply.valueOrThrow();

@@ -58,7 +58,7 @@ public final class Table {
         Desk desk = new Desk(table, planner, maxTailBytes);
         this.router = new Router(table, peers, desk, recovery);
         this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
-        Warmer warmer = new Warmer(table, planner);
+        Warmer warmer = new Warmer(table, planner, router, peers);
         Scout scout = new Scout(table, warmer::isWarm);
         this.chores = new Chores(table, desk, router, recovery, warmer, peers);
         this.merges = new Merges(table, planner, scout, router, recovery);

@@ -16,7 +16,6 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.DeadRows;
 import dev.ledgerline.core.snapshot.LiveRun;
@@ -97,11 +96,10 @@ final class Verifier {
 
     private void checkObjects(Layout layout) {
         List<RunRef> runs = layout.runs().filter(run -> !run.isInline()).toList();
-        Runs stored = new Runs(storage.store().afresh(), storage.resources());
         readInParallel(
                 runs,
                 ref -> check(() -> {
-                    Run run = stored.open(ref);
+                    Run run = storage.runs().open(ref);
                     run.verify();
                     objects.addAndGet(run.partCount());
                 }));

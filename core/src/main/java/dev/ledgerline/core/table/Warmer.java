@@ -8,7 +8,6 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.LocalDisk;
-import dev.ledgerline.core.upkeep.Compactor;
 import dev.ledgerline.core.upkeep.Compactor.Lane;
 import java.time.Duration;
 import java.util.Collection;
@@ -38,17 +37,26 @@ final class Warmer {
 
     private final TableLog table;
     private final Storage storage;
+    private final Planner planner;
+    private final PreviewWarmer smallPreviews;
+    private final PreviewWarmer largePreviews;
     private final ResultWarmer results;
     private final Set<RunId> tried = ConcurrentHashMap.newKeySet();
     private final Set<RunId> fetched = ConcurrentHashMap.newKeySet();
+
+    /** Runs from before this are indexed when plans ask, which takes every core. */
+    private volatile long firstSlot = Long.MAX_VALUE;
 
     // The small lane's own.
     private List<RunRef> held = List.of();
     private long nextLookNanos;
 
-    Warmer(TableLog table, Planner planner) {
+    Warmer(TableLog table, Planner planner, Router router, Peers peers) {
         this.table = table;
         this.storage = table.storage();
+        this.planner = planner;
+        this.smallPreviews = new PreviewWarmer(storage, planner, router, Lane.SMALL, peers.self());
+        this.largePreviews = new PreviewWarmer(storage, planner, router, Lane.LARGE, peers.self());
         this.results = new ResultWarmer(table, planner);
         this.nextLookNanos = storage.platform().nanoTime() + LOOK_AGAIN_EVERY.toNanos();
     }
@@ -59,15 +67,17 @@ final class Warmer {
         List<RunRef> runs = storedRuns(state);
         if (lane == Lane.SMALL) {
             takeStock(runs);
+            firstSlot = state.exists() ? Math.min(firstSlot, state.slot()) : firstSlot;
         }
+        boolean worked = (lane == Lane.SMALL ? smallPreviews : largePreviews).runDue(state);
         if (isTooLargeForThePageCache(state)) {
-            return false;
+            return worked;
         }
-        boolean worked = lane == Lane.LARGE && storage.store().isRemote() && results.runDue(state);
+        worked |= lane == Lane.LARGE && storage.store().isRemote() && results.runDue(state);
         Optional<RunRef> cold = runs.stream()
-                .filter(run -> (run.rows() > Compactor.LARGE_ROWS) == (lane == Lane.LARGE) && !tried.contains(run.id()))
+                .filter(run -> Lane.of(run.rows()) == lane && !tried.contains(run.id()))
                 .min(Comparator.comparingInt(RunRef::rows));
-        cold.ifPresent(this::fetch);
+        cold.ifPresent(run -> fetch(state, run));
         return worked || cold.isPresent();
     }
 
@@ -115,13 +125,13 @@ final class Warmer {
         }
     }
 
-    private void fetch(RunRef run) {
+    private void fetch(TableState state, RunRef run) {
         tried.add(run.id());
         try {
-            if (storage.runs().fetchEntries(run)) {
-                fetched.add(run.id());
-            } else {
+            if (!storage.runs().fetchEntries(run)) {
                 fetched.remove(run.id());
+            } else if (fetched.add(run.id()) && run.id().bornSlot() >= firstSlot) {
+                Indexing.ahead(storage, planner, state, List.of(run));
             }
         } catch (CorruptException e) {
             // It may have been cleaned up by now. Whoever needs the object deals with its loss.

@@ -9,6 +9,7 @@ import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.replay.Relayout;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.LiveRun;
@@ -44,7 +45,11 @@ public final class Compactor {
 
     public enum Lane {
         SMALL,
-        LARGE
+        LARGE;
+
+        public static Lane of(long rows) {
+            return rows > LARGE_ROWS ? LARGE : SMALL;
+        }
     }
 
     private final TableLog table;
@@ -52,12 +57,13 @@ public final class Compactor {
     private final Planner planner;
     private final Offers offers;
     private final Map<Lane, Lock> lanes;
+    private final Map<Lane, Previews> previews;
     /** Inputs of the merges under way, and runs that cannot be read. */
     private final Set<RunId> unavailable = ConcurrentHashMap.newKeySet();
 
     private record Job(List<RunId> inputs, long rows, Supplier<Relayout> work) {
         Lane lane() {
-            return rows > LARGE_ROWS ? Lane.LARGE : Lane.SMALL;
+            return Lane.of(rows);
         }
     }
 
@@ -66,6 +72,8 @@ public final class Compactor {
         this.storage = table.storage();
         this.planner = planner;
         this.offers = new Offers(storage);
+        this.previews =
+                Map.of(Lane.SMALL, new Previews(storage.platform()), Lane.LARGE, new Previews(storage.platform()));
         this.lanes = Map.of(
                 Lane.SMALL,
                 storage.platform().newLock(),
@@ -76,6 +84,10 @@ public final class Compactor {
     /** The large merges that workers can take off this process. */
     public Offers offers() {
         return offers;
+    }
+
+    public Previews previews(Lane lane) {
+        return Objects.requireNonNull(previews.get(lane));
     }
 
     /** Does one job of {@code lane}. Returns whether there was one. */
@@ -227,7 +239,11 @@ public final class Compactor {
                 ? offers.merge(inputs, bornSlot, priority)
                 : Rewrite.merging(storage, inputs, bornSlot, priority);
         List<MaskedRun> like = storage.open(table.head().peek().files());
-        merged.outputs().forEach(output -> planner.prepare(storage.runs().open(output.ref()), like));
+        for (LiveRun output : merged.outputs()) {
+            RunRef run = output.ref();
+            previews(Lane.of(run.rows()))
+                    .show(run, () -> planner.prepare(storage.runs().open(run), like));
+        }
         return Relayout.ofFiles(bornSlot, merged);
     }
 

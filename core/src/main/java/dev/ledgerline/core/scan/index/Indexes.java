@@ -6,12 +6,15 @@ import dev.ledgerline.core.store.CacheFile;
 import dev.ledgerline.core.store.LocalFolder;
 import dev.ledgerline.core.store.Resources;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and builds the indexes on the local disk. Thread-safe. */
 public final class Indexes {
     private final Resources resources;
     private final WorkingSet workingSet;
+    private final Set<IndexKey> building = ConcurrentHashMap.newKeySet();
 
     public Indexes(Resources resources) {
         this.resources = resources;
@@ -38,7 +41,7 @@ public final class Indexes {
     }
 
     /**
-     * Builds the index unless it exists. Does nothing if the disk has no room for it.
+     * Builds the index unless it exists or is being built. Does nothing if the disk has no room for it.
      *
      * @param betweenSlices called every few milliseconds; it may pause the build, or end it by throwing
      */
@@ -47,6 +50,17 @@ public final class Indexes {
             return;
         }
         IndexKey key = IndexKey.of(section, streams);
+        if (building.add(key)) {
+            try {
+                write(section, key, workspace, mostBytes, betweenSlices);
+            } finally {
+                building.remove(key);
+            }
+        }
+    }
+
+    private void write(Section section, IndexKey key, Workspace workspace, long mostBytes, Runnable betweenSlices) {
+        FacetStreams streams = key.streams();
         Workspace.Batch batch = workspace.batchFor(section, streams, mostBytes);
         CacheFile draft = newFile(key);
         CacheFile regrouped = newFile(key);

@@ -1,0 +1,72 @@
+package dev.ledgerline.core.upkeep;
+
+import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows one lane's next output to the other coordinators before it is adopted, so that their plans never meet a large
+ * run that they have not fetched and indexed. Only speed depends on it. Thread-safe.
+ */
+public final class Previews {
+    /** A plan reads a smaller run in about the time of one request. */
+    public static final int FEWEST_ROWS = 16_384;
+
+    public static final Duration ASK_EVERY = Duration.ofMillis(100);
+
+    /** A coordinator that has not asked for this long, and was not shown the run, is not waited for. */
+    private static final Duration ABSENT_AFTER = Duration.ofSeconds(1);
+
+    private static final Duration PATIENCE = Duration.ofMillis(500);
+    private static final Duration PATIENCE_PER_ROW = Duration.ofNanos(5000);
+    private static final Duration POLL = Duration.ofMillis(10);
+
+    private record Visit(
+            long nanos, @Nullable RunId ready, @Nullable RunRef shown) {}
+
+    private final Platform platform;
+    private final Map<String, Visit> visits = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable RunRef> current = new AtomicReference<>();
+
+    Previews(Platform platform) {
+        this.platform = platform;
+    }
+
+    /**
+     * The run for this coordinator to prepare, or null.
+     *
+     * @param ready the last that it has prepared
+     */
+    public @Nullable RunRef visit(String coordinator, @Nullable RunId ready) {
+        RunRef run = current.get();
+        RunRef shown = run == null || run.id().equals(ready) ? null : run;
+        visits.put(coordinator, new Visit(platform.nanoTime(), ready, shown));
+        return shown;
+    }
+
+    /** Returns after {@code prepareHere}, once the others are ready too or have had their time. While one run is shown, another is not. */
+    void show(RunRef run, Runnable prepareHere) {
+        boolean shown = run.rows() >= FEWEST_ROWS && current.compareAndSet(null, run);
+        try {
+            prepareHere.run();
+            long deadline = platform.nanoTime()
+                    + PATIENCE.plus(PATIENCE_PER_ROW.multipliedBy(run.rows())).toNanos();
+            while (shown && isAwaited(run) && platform.nanoTime() - deadline < 0) {
+                platform.sleep(POLL);
+            }
+        } finally {
+            current.compareAndSet(run, null);
+        }
+    }
+
+    private boolean isAwaited(RunRef run) {
+        long now = platform.nanoTime();
+        visits.values().removeIf(visit -> !run.equals(visit.shown) && now - visit.nanos > ABSENT_AFTER.toNanos());
+        return visits.values().stream().anyMatch(visit -> !run.id().equals(visit.ready));
+    }
+}
