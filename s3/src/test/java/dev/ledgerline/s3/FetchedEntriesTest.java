@@ -17,7 +17,10 @@ import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Stores;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -126,6 +129,36 @@ class FetchedEntriesTest {
         }
     }
 
+    @Test
+    void aSmallRunComesWholeInOneRound() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(1 << 30)) {
+            RunRef ref = write(new Runs(bucket.direct, bucket.resources), 20_000);
+            bucket.resources.cache().clear();
+            Run run = new Runs(bucket.store, bucket.resources).open(ref);
+            Prefetch prefetch = new Prefetch();
+            prefetch.addIfSmall(run);
+            prefetch.await();
+
+            bucket.direct.delete(ref.objectNames());
+
+            run.verify();
+        }
+    }
+
+    @Test
+    void aForgedReferenceDoesNotSpoilTheOpenRun() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(1 << 30)) {
+            Runs runs = new Runs(bucket.store, bucket.resources);
+            RunRef ref = write(runs, 1000);
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            ref.writeTo(new DataOutputStream(bytes));
+            RunRef forged = RunRef.readFrom(ByteBuffer.wrap(bytes.toByteArray()).putInt(25, 999));
+
+            assertThat(runs.open(forged).rows()).isEqualTo(999);
+            assertThat(runs.open(ref).rows()).isEqualTo(1000);
+        }
+    }
+
     private static boolean await(CountDownLatch latch) throws IOException {
         try {
             return latch.await(10, TimeUnit.SECONDS);
@@ -149,9 +182,13 @@ class FetchedEntriesTest {
     }
 
     private static RunRef write(Runs runs) {
+        return write(runs, ROWS);
+    }
+
+    private static RunRef write(Runs runs, int rows) {
         Random random = new Random(1);
         RowBatch batch = new RowBatch();
-        for (int i = 0; i < ROWS; i++) {
+        for (int i = 0; i < rows; i++) {
             int row = batch.addEntry(path(i), i, 0);
             for (int column = 0; column < 12; column++) {
                 batch.longs(StreamId.min(column, Kind.LONG)).set(row, random.nextLong());
