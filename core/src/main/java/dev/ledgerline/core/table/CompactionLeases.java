@@ -5,22 +5,16 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.upkeep.Compactor;
-import java.time.Duration;
 import java.util.Optional;
 
 /** Asks the sequencer for compactions on behalf of the workers that ask this coordinator. Thread-safe. */
 final class CompactionLeases {
-    /** However many workers are idle, the sequencer hears of them no more often. */
-    private static final Duration ASK_EVERY = Duration.ofMillis(100);
-
     private final TableLog table;
     private final Router router;
-    private volatile long noneUntilNanos;
 
     CompactionLeases(TableLog table, Router router) {
         this.table = table;
         this.router = router;
-        this.noneUntilNanos = table.storage().platform().nanoTime();
     }
 
     /** A large compaction for a worker, if the table is big enough to have any. */
@@ -31,13 +25,8 @@ final class CompactionLeases {
                 || state.sequencerAddress().isEmpty()) {
             return Optional.empty();
         }
-        long now = table.storage().platform().nanoTime();
-        if (!table.head().leads(state) && now - noneUntilNanos < 0) {
-            return Optional.empty();
-        }
         RunId id = router.ask(new Request.TakeCompaction()).job();
         if (id == null) {
-            noneUntilNanos = now + ASK_EVERY.toNanos();
             return Optional.empty();
         }
         return Optional.of(new Lease(table.name(), Lease.COMPACTION, id.toString(), 0, null));

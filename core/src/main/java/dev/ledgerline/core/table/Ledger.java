@@ -41,6 +41,9 @@ public final class Ledger implements AutoCloseable {
     private static final Duration STORE_SILENCE = Duration.ofSeconds(1);
     private static final Duration DISCOVER_EVERY = Duration.ofSeconds(5);
 
+    /** Up to ten times as long if there are many tables. */
+    private static final Duration LEASE_PAUSE = Duration.ofMillis(100);
+
     private final Store root;
     private final Resources resources;
     private final Peers peers;
@@ -115,7 +118,11 @@ public final class Ledger implements AutoCloseable {
     public Optional<Lease> lease() {
         List<Table> open = new ArrayList<>(tables.values());
         Collections.rotate(open, leaseTurn.incrementAndGet());
-        return open.stream().map(Table::lease).flatMap(Optional::stream).findFirst();
+        Duration pause = LEASE_PAUSE.multipliedBy(Math.min(10, 1 + open.size() / 10));
+        return open.stream()
+                .map(table -> table.lease(pause))
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     /** What this process last knew of each table. Reads nothing. */

@@ -21,6 +21,7 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * One table. Every call is answered from a state that holds all that was acknowledged or served, by any coordinator,
@@ -49,6 +51,7 @@ public final class Table {
     private final Commits commits;
     private final Chronicle chronicle;
     private final CompactionLeases compactionLeases;
+    private final LeaseGate leaseGate;
 
     Table(Store root, String name, Resources resources, Planner planner, Peers peers, LongSupplier maxTailBytes) {
         this.table = TableLog.open(root, name, resources);
@@ -67,6 +70,7 @@ public final class Table {
         this.commits = new Commits(table, planner, scout, router);
         this.chronicle = new Chronicle(table);
         this.compactionLeases = new CompactionLeases(table, router);
+        this.leaseGate = new LeaseGate(storage.platform()::nanoTime);
     }
 
     public String name() {
@@ -207,9 +211,14 @@ public final class Table {
         return vacuum;
     }
 
-    /** A task for a worker. Merges come first, since someone is waiting for them. */
-    Optional<Lease> lease() {
-        return merges.lease().or(compactionLeases::take);
+    /**
+     * A task for a worker. Merges come first, since someone is waiting for them.
+     *
+     * @param pause how long another coordinator is left alone after it had none
+     */
+    Optional<Lease> lease(Duration pause) {
+        Supplier<Optional<Lease>> take = () -> merges.lease().or(compactionLeases::take);
+        return table.head().leads(table.head().peek()) ? take.get() : leaseGate.ask(pause, take);
     }
 
     TableLog log() {
