@@ -21,6 +21,7 @@ public final class Recovery {
     private static final long LASTING_MICROS = 10_000_000;
 
     /** When a class's requests were due, and when those that missed the target were. Both sorted. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Dues(long[] all, long[] missed) {
         static Dues of(List<Observation> requests, double targetMillis) {
             return new Dues(
@@ -33,10 +34,10 @@ public final class Recovery {
         }
 
         boolean hold(long from, long length) {
-            return count(missed, from, length) * 100 <= count(all, from, length);
+            return count(missed, from, length) * 100L <= count(all, from, length);
         }
 
-        private static long count(long[] dues, long from, long length) {
+        private static int count(long[] dues, long from, long length) {
             return firstAt(dues, from + length) - firstAt(dues, from);
         }
 

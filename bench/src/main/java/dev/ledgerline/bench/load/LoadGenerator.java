@@ -28,7 +28,7 @@ public final class LoadGenerator {
         return run(session, fleet, start, null);
     }
 
-    /** @param clock the one that {@code start} goes by, if not this machine's */
+    /** The start goes by {@code clock} if there is one, and otherwise by this machine's. */
     public static History run(Session session, Fleet fleet, Instant start, @Nullable Clock clock) {
         LoadSettings settings = session.settings();
         requireMergesFit(session);
