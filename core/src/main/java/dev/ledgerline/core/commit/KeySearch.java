@@ -44,7 +44,7 @@ public final class KeySearch {
     }
 
     /** A key for a commit that came without one, so that it is applied once however often it is passed on. */
-    static String mint(Platform platform) {
+    public static String mint(Platform platform) {
         return HexFormat.of().toHexDigits(platform.randomLong())
                 + HexFormat.of().toHexDigits(platform.randomLong());
     }

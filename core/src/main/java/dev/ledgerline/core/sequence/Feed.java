@@ -12,8 +12,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class Feed {
     /** Well below what a message between coordinators may hold. */
     private static final long MAX_RECENT_BYTES = 2 << 20;
+
+    /** A read that waited for the question before its own would wait for up to four writes instead of two. */
+    private static final int QUESTIONS_AT_ONCE = 3;
+    /** What a question asks for while an earlier one is still to bring the slots before. */
+    private static final int SLOTS_AFTER_ANOTHER = 2;
 
     private static final Duration LEAST_PATIENCE = Duration.ofMillis(30);
     /** The proof takes up to two writes, and a write is slower than a read. */
@@ -37,16 +46,23 @@ public final class Feed {
     private final Platform platform;
     private final Line line;
     private final LongSupplier spareBytes;
-    private final Combiner<Question> questions;
+    private final List<Combiner<Reader>> groups;
+    private final AtomicInteger asked = new AtomicInteger();
+    /** Gets a permit when the latest question has been dealt with. */
+    private final AtomicReference<Semaphore> latest = new AtomicReference<>(new Semaphore(1));
+
     private volatile @Nullable Rest rest;
 
     /** Reaches {@link #answer} in another process. */
     public interface Line {
         /** Returns no bytes if there is no answer in time. */
-        byte[] ask(Entry.Fence sequencer, long after, Duration patience);
+        byte[] ask(String address, Question question, Duration patience);
     }
 
-    private static final class Question extends Combiner.Waiter {
+    /** To the sequencer of {@code term}: where the log ends, and the last {@code most} of the slots {@code after}. */
+    public record Question(long term, long after, int most) {}
+
+    private static final class Reader extends Combiner.Waiter {
         OptionalLong last = OptionalLong.empty();
     }
 
@@ -59,7 +75,9 @@ public final class Feed {
         this.platform = table.storage().platform();
         this.line = line;
         this.spareBytes = spareBytes;
-        this.questions = new Combiner<>(platform, this::askForAll);
+        this.groups = IntStream.range(0, QUESTIONS_AT_ONCE)
+                .mapToObj(group -> new Combiner<Reader>(platform, () -> askForAll(group)))
+                .toList();
     }
 
     /** Puts a feed in front of the probes of {@code table}. It may keep {@code spareBytes} of slots for followers. */
@@ -69,18 +87,20 @@ public final class Feed {
         return feed;
     }
 
-    /** Tells a follower what comes after its slot. Returns no bytes unless this process leads in {@code term}. */
-    public byte[] answer(long term, long after) {
+    /** Tells a follower what comes after its slot. Returns no bytes unless this process leads in that term. */
+    public byte[] answer(Question question) {
         TableState known = head.peek();
-        if (!head.leads(known) || !known.isSequencedBy(term)) {
+        if (!head.leads(known) || !known.isSequencedBy(question.term())) {
             return new byte[0];
         }
         RecentSlots recent = table.sequencer().recent();
         recent.keepAtMost(Math.min(MAX_RECENT_BYTES, spareBytes.getAsLong()));
         OptionalLong last = table.sequencer().lastSlot(patience());
-        return last.isEmpty()
-                ? new byte[0]
-                : new SlotBatch(last.getAsLong(), recent.endingAt(last.getAsLong(), after)).encode();
+        if (last.isEmpty()) {
+            return new byte[0];
+        }
+        long after = Math.max(question.after(), last.getAsLong() - question.most());
+        return new SlotBatch(last.getAsLong(), recent.endingAt(last.getAsLong(), after)).encode();
     }
 
     private OptionalLong lastSlot() {
@@ -90,26 +110,48 @@ public final class Feed {
         } else if (head.leads(known)) {
             return noted(known, table.sequencer().lastSlot(patience()));
         }
-        Question question = new Question();
-        if (!questions.await(question, false)) {
-            questions.withdraw(question);
+        Reader reader = new Reader();
+        // The group that is next in turn is free, or else has the oldest question.
+        Combiner<Reader> readers = groups.get(Math.floorMod(asked.get(), QUESTIONS_AT_ONCE));
+        if (!readers.await(reader, false)) {
+            readers.withdraw(reader);
             throw Turns.tooLong("catching up with the log");
         }
-        return question.last;
+        return reader.last;
     }
 
-    private void askForAll() {
-        List<Question> waiting = questions.takeAll();
-        questions.serve(waiting, Head::failedToRead, () -> {
+    private void askForAll(int group) {
+        asked.incrementAndGet();
+        Combiner<Reader> readers = groups.get(group);
+        List<Reader> waiting = readers.takeAll();
+        readers.serve(waiting, Head::failedToRead, () -> {
             TableState known = head.peek();
             OptionalLong last =
                     known.sequencer() == null || isResting(known) ? OptionalLong.empty() : noted(known, ask(known));
-            waiting.forEach(question -> question.last = last);
+            waiting.forEach(reader -> reader.last = last);
         });
     }
 
+    /** Answers are applied in the order of their questions, so that each slot is sent and applied about once. */
     private OptionalLong ask(TableState known) {
-        byte[] answer = line.ask(Objects.requireNonNull(known.sequencer()), known.slot(), patience());
+        Entry.Fence sequencer = Objects.requireNonNull(known.sequencer());
+        Semaphore done = new Semaphore(0);
+        try {
+            Semaphore earlier = Objects.requireNonNull(latest.getAndSet(done));
+            boolean alone = earlier.tryAcquire();
+            Question question =
+                    new Question(sequencer.term(), head.peek().slot(), alone ? Integer.MAX_VALUE : SLOTS_AFTER_ANOTHER);
+            byte[] answer = line.ask(sequencer.address(), question, patience());
+            if (!alone && answer.length > 0) {
+                platform.acquire(earlier, MOST_PATIENCE);
+            }
+            return follow(head.peek(), answer);
+        } finally {
+            done.release();
+        }
+    }
+
+    private OptionalLong follow(TableState known, byte[] answer) {
         if (answer.length == 0) {
             return OptionalLong.empty();
         }
@@ -117,7 +159,7 @@ public final class Feed {
             SlotBatch batch = SlotBatch.decode(answer);
             TableState next = replay(known, batch);
             // Once cleanup is to pass this process, it starts again from a root, as it would after a probe.
-            if (next.slot() == batch.last() && next.upkeep().cleanup().floorSlot() <= known.slot()) {
+            if (next.upkeep().cleanup().floorSlot() <= known.slot()) {
                 head.install(known, next);
             }
             return OptionalLong.of(batch.last());
@@ -136,9 +178,10 @@ public final class Feed {
         table.log().readFrom(known.slot() + 1, batch.first() - 1, step);
         long number = batch.first();
         for (byte[] bytes : batch.slots()) {
-            if (!step.test(table.log().open(number++, bytes))) {
+            if (number > known.slot() && !step.test(table.log().open(number, bytes))) {
                 break;
             }
+            number++;
         }
         return replay.state();
     }

@@ -7,6 +7,7 @@ import java.util.List;
 
 /** The stored bytes of the last few slots that this process wrote. It keeps none until it is asked. Thread-safe. */
 final class RecentSlots {
+    @SuppressWarnings("ArrayRecordComponent")
     private record Sealed(long number, byte[] bytes) {}
 
     /** Oldest first, with no gap. */

@@ -28,6 +28,7 @@ final class Chores {
     private final Warmer warmer;
     private final boolean hasPeers;
     private final SequencerWatch watch;
+    private final Understudy understudy;
     private final Map<String, Long> notBeforeNanos = new ConcurrentHashMap<>();
     private final AtomicLong failedRounds = new AtomicLong();
 
@@ -39,6 +40,7 @@ final class Chores {
         this.warmer = warmer;
         this.hasPeers = !peers.self().isEmpty();
         this.watch = new SequencerWatch(table, router, peers);
+        this.understudy = new Understudy(table);
     }
 
     /** Returns whether there was work. */
@@ -75,6 +77,10 @@ final class Chores {
     void tend() {
         round("merge upkeep", () -> {
             desk.merges().tend();
+            return true;
+        });
+        round("rehearsal", () -> {
+            understudy.rehearse();
             return true;
         });
     }

@@ -6,6 +6,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
@@ -109,9 +110,9 @@ public final class Ledger implements AutoCloseable {
     }
 
     /** Answers {@link Peers#slotsAfter}. */
-    public byte[] slotsAfter(String table, long term, long slot) {
+    public byte[] slotsAfter(String table, Feed.Question question) {
         Table open = tables.get(table);
-        return open == null ? new byte[0] : open.feed().answer(term, slot);
+        return open == null ? new byte[0] : open.feed().answer(question);
     }
 
     /** A task for a worker. Tables take turns. */

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.sequence.Feed;
 import java.time.Duration;
 
 /** How a coordinator reaches the others. Only speed depends on it: the store decides everything. */
@@ -33,7 +34,7 @@ public interface Peers {
     byte[] call(String address, String table, byte[] request);
 
     /** Has the peer run {@link Ledger#slotsAfter}. Returns no bytes if it fails to, or takes longer than allowed. */
-    default byte[] slotsAfter(String address, String table, long term, long slot, Duration patience) {
+    default byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
         return new byte[0];
     }
 

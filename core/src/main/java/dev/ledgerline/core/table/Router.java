@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
@@ -94,10 +95,8 @@ final class Router {
         }));
     }
 
-    byte[] slotsAfter(Entry.Fence sequencer, long slot, Duration patience) {
-        return canCall(sequencer.address())
-                ? peers.slotsAfter(sequencer.address(), table.name(), sequencer.term(), slot, patience)
-                : new byte[0];
+    byte[] slotsAfter(String address, Feed.Question question, Duration patience) {
+        return canCall(address) ? peers.slotsAfter(address, table.name(), question, patience) : new byte[0];
     }
 
     void takeOver(TableState seen) {

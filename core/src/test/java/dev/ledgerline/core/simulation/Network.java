@@ -1,6 +1,7 @@
 package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.PeerUnreachableException;
@@ -111,7 +112,7 @@ final class Network {
             }
 
             @Override
-            public byte[] slotsAfter(String address, String table, long term, long slot, Duration patience) {
+            public byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
                 try {
                     byte[] answer = Network.this.call(
                             machine,
@@ -119,7 +120,7 @@ final class Network {
                             patience,
                             1,
                             ledger -> true,
-                            ledger -> ledger.slotsAfter(table, term, slot));
+                            ledger -> ledger.slotsAfter(table, question));
                     world.truth.count(
                             answer.length > Long.BYTES ? "slots fed" : answer.length > 0 ? "end fed" : "nothing fed");
                     return answer;

@@ -8,6 +8,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.scan.KeyRange;
+import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.FaultyStore;
@@ -194,8 +195,8 @@ final class Cluster implements AutoCloseable {
         }
 
         @Override
-        public byte[] slotsAfter(String peer, String table, long term, long slot, Duration patience) {
-            return feedLink.carry(() -> at(peer).slotsAfter(table, term, slot));
+        public byte[] slotsAfter(String peer, String table, Feed.Question question, Duration patience) {
+            return feedLink.carry(() -> at(peer).slotsAfter(table, question));
         }
 
         private Ledger at(String peer) {

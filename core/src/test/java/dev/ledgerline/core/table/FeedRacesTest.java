@@ -77,6 +77,20 @@ class FeedRacesTest {
     }
 
     @Test
+    void aReadAsksAtOnceThoughAnEarlierQuestionIsUnanswered() {
+        sequencer.append(1);
+        follower.feedLink = delivery -> {
+            byte[] early = delivery.arrive();
+            follower.feedLink = Cluster.Delivery::arrive;
+            sequencer.append(5);
+            follower.assertCurrent();
+            return early;
+        };
+
+        assertThat(follower.version()).isEqualTo(7);
+    }
+
+    @Test
     void aSilentSequencerIsLeftAloneForAWhileAndThenAskedAgain() {
         AtomicInteger questions = new AtomicInteger();
         follower.feedLink = delivery -> {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
@@ -124,6 +126,27 @@ class LivenessTest {
 
             router.takeOver(seen);
             assertThat(router.deposeIfQuiet(seen.sequencer(), 0)).isTrue();
+            assertThat(steps).isEmpty();
+        }
+    }
+
+    @Test
+    void aFollowerOfABusyTableHasFetchedWhatASearchForAKeyNeeds() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node first = cluster.start("first");
+            Cluster.Node follower = cluster.start("follower");
+            follower.store.moveFarAway();
+            TableLog log = follower.table().log();
+            for (int round = 0; round < 2; round++) {
+                first.append(6);
+                log.current();
+                follower.table().chores().tend();
+            }
+            List<StoreStep> steps = follower.store.recordSteps();
+
+            assertThat(log.head().peek().layout().keys()).isNotEmpty();
+            new KeySearch(log.storage(), KeySearch.mint(cluster.clock))
+                    .findIn(log.head().peek().layout());
             assertThat(steps).isEmpty();
         }
     }

@@ -3,6 +3,7 @@ package dev.ledgerline.server.peer;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.table.PeerUnreachableException;
 import dev.ledgerline.core.table.Peers;
 import dev.ledgerline.server.http.MediaTypes;
@@ -89,9 +90,10 @@ public final class HttpPeers implements Peers, AutoCloseable {
 
     /** A call that is merely late is left to finish, which keeps its connection. */
     @Override
-    public byte[] slotsAfter(String address, String table, long term, long slot, Duration patience) {
-        Request request = newRequest(address, table, PeerRoutes.SLOTS + "?term=" + term + "&after=" + slot)
-                .timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
+    public byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
+        String query = "?term=" + question.term() + "&after=" + question.after() + "&most=" + question.most();
+        Request request =
+                newRequest(address, table, PeerRoutes.SLOTS + query).timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
         try {
             ContentResponse reply = new CompletableResponseListener(request, PeerRoutes.MAX_MESSAGE_BYTES)
                     .send()

@@ -1,11 +1,13 @@
 package dev.ledgerline.server.peer;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.admission.Lane;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.MediaTypes;
+import dev.ledgerline.server.http.Parameters;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
 import dev.ledgerline.server.http.Site;
@@ -25,15 +27,20 @@ public record PeerRoutes(Ledger ledger, Lane lane, Lane followers) {
         return List.of(
                 Route.of("peerPing", "GET " + PING, Role.ANYONE, this::ping),
                 Route.of("peerCall", "POST " + TABLES + "{table}", Role.ADMIN, this::call),
-                Route.of("peerSlots", "GET " + TABLES + "{table}" + SLOTS + "?term&after", Role.ADMIN, this::slots));
+                Route.of(
+                        "peerSlots",
+                        "GET " + TABLES + "{table}" + SLOTS + "?term&after&most",
+                        Role.ADMIN,
+                        this::slots));
     }
 
     private void slots(Exchange exchange) {
-        long term = exchange.query().number("term", Long.MIN_VALUE, Long.MAX_VALUE);
-        long after = exchange.query().number("after");
+        Parameters query = exchange.query();
+        Feed.Question question =
+                new Feed.Question(query.number("term", Long.MIN_VALUE, Long.MAX_VALUE), query.number("after"), (int)
+                        query.numberOr(Integer.MAX_VALUE, "most", 0, Integer.MAX_VALUE));
         exchange.runIn(
-                followers,
-                () -> exchange.send(200, MediaTypes.BYTES, ledger.slotsAfter(exchange.table(), term, after)));
+                followers, () -> exchange.send(200, MediaTypes.BYTES, ledger.slotsAfter(exchange.table(), question)));
     }
 
     private void ping(Exchange exchange) {

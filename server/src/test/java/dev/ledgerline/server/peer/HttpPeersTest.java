@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sequencing;
+import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.table.PeerUnreachableException;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
@@ -71,7 +72,7 @@ class HttpPeersTest {
             String address = "http://127.0.0.1:" + frozen.getLocalPort();
             assertThatThrownBy(() -> peers.call(address, "t", MESSAGE)).isInstanceOf(PeerUnreachableException.class);
             assertThat(peers.isAlive(address)).isFalse();
-            assertThat(peers.slotsAfter(address, "t", 1, 0, Duration.ofMillis(10)))
+            assertThat(peers.slotsAfter(address, "t", new Feed.Question(1, 0, 9), Duration.ofMillis(10)))
                     .isEmpty();
         }
     }
@@ -93,7 +94,8 @@ class HttpPeersTest {
     @Test
     void aReleaseThatTellsNoSlotsGivesNoAnswer() {
         String address = serve(Exchange::sendNoContent, HttpPeersTest::refuse);
-        assertThat(peers.slotsAfter(address, "t", -1, 0, Duration.ofMinutes(1))).isEmpty();
+        assertThat(peers.slotsAfter(address, "t", new Feed.Question(-1, 0, 9), Duration.ofMinutes(1)))
+                .isEmpty();
     }
 
     @Test
