@@ -157,6 +157,12 @@ public final class Ledger implements AutoCloseable {
         return compactDue(Compactor.Lane.LARGE) || small;
     }
 
+    /** Fetches at most one run of each size ahead of need for each table. Returns whether there was any. */
+    public boolean warmDue() {
+        boolean small = warm(Compactor.Lane.SMALL);
+        return warm(Compactor.Lane.LARGE) || small;
+    }
+
     /** One round of the light background work: following the logs, tending merges and sequencers, and cleanup. */
     public void tidy() {
         follow();

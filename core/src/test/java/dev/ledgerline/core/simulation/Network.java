@@ -57,6 +57,7 @@ final class Network {
         }
         machine.loop("checkpoint", Scenario.oneOf(world.random, 100, 100, 1500), ledger::checkpointDue);
         machine.loop("compact", 400, ledger::compactDue);
+        machine.loop("warm", 700, ledger::warmDue);
         machine.loop("tidy", 500, () -> {
             try {
                 ledger.tidy();
