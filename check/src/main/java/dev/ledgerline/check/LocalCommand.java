@@ -11,6 +11,7 @@ import dev.ledgerline.check.load.Target;
 import dev.ledgerline.check.process.ClusterOptions;
 import dev.ledgerline.check.process.LocalCluster;
 import dev.ledgerline.check.process.ReportedUsage;
+import dev.ledgerline.check.process.RollingUpgrade;
 import dev.ledgerline.check.process.Saboteur;
 import dev.ledgerline.check.rows.RowLoad;
 import java.io.IOException;
@@ -56,10 +57,12 @@ final class LocalCommand implements Callable<Integer> {
             for (String url : target.coordinators()) {
                 sampling.add(250, new ReportedUsage(url, target.tokens().read(), recorder)::sample);
             }
-            Saboteur saboteur = new Saboteur(cluster, TABLE, load.timeToCompact(), recorder, new Random(load.seed()));
+            Load.Trouble trouble = options.upgrades()
+                    ? new RollingUpgrade(cluster, TABLE, recorder, load.seed() % 2 == 0)
+                    : new Saboteur(cluster, TABLE, load.timeToCompact(), recorder, new Random(load.seed()));
             RowLoad rows = new RowLoad(cluster, recorder, new Random(load.seed()));
             try {
-                new Load(load, target, recorder).run(rows.during(saboteur, load.retention()));
+                new Load(load, target, recorder).run(rows.during(trouble, load.retention()));
             } finally {
                 sampling.stop();
             }

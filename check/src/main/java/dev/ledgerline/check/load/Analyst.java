@@ -83,6 +83,11 @@ record Analyst(Table table, Random random, boolean fitsWithStatistics) {
         ask(table.describe());
     }
 
+    /** Asks one coordinator for the newest version without waiting, so that it has fresh reads whatever its state. */
+    void pester(int coordinator) {
+        table.client().inBackground(table.describe(), coordinator);
+    }
+
     /** Commits and plans, always starting at one coordinator, and records how long each took. */
     void probe(int coordinator) throws InterruptedException {
         timed(table.keyedCommit(table.append(1, DataFile.DAYS - 1)), coordinator);

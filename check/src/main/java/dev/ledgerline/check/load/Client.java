@@ -114,7 +114,11 @@ final class Client {
 
     /** Sends a request once, to race with whatever the caller does next. */
     void inBackground(Request request) {
-        Future<Reply> unused = attempts.submit(() -> once(request, anyCoordinator()));
+        inBackground(request, anyCoordinator());
+    }
+
+    void inBackground(Request request, int coordinator) {
+        Future<Reply> unused = attempts.submit(() -> once(request, coordinator));
     }
 
     /** Waits for the attempts that were overtaken, so that the record holds them all. */

@@ -111,6 +111,7 @@ public final class Load {
         crowd.add(100, analyst::audit);
         crowd.add(100, analyst::describe);
         IntStream.range(0, coordinators).forEach(number -> crowd.add(100, () -> analyst.probe(number)));
+        IntStream.range(0, coordinators).forEach(number -> crowd.add(50, () -> analyst.pester(number)));
     }
 
     private void addUpkeep(Crowd crowd) {

@@ -14,6 +14,12 @@ public final class ClusterOptions {
     Path launcher = Path.of(System.getProperty("check.launcher", "ledgerline"));
 
     @Option(
+            names = "--upgrade-from",
+            paramLabel = "LAUNCHER",
+            description = "Start with this older release, and upgrade one process at a time instead of harming them.")
+    Optional<Path> olderLauncher = Optional.empty();
+
+    @Option(
             names = "--minio",
             paramLabel = "PROGRAM",
             description = "Start this MinIO on loopback, and keep the tables there.")
@@ -21,4 +27,12 @@ public final class ClusterOptions {
 
     @Option(names = "--partitions", description = "Cut coordinators off too. Needs root and nftables.")
     boolean partitions;
+
+    public boolean upgrades() {
+        return olderLauncher.isPresent();
+    }
+
+    Path firstLauncher() {
+        return olderLauncher.orElse(launcher);
+    }
 }

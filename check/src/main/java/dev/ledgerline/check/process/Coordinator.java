@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -58,6 +59,11 @@ final class Coordinator extends Program {
 
     void wipe() throws IOException {
         Folders.delete(localDirectory);
+    }
+
+    /** Returns the files that it damaged. */
+    List<Path> damage(Random random) throws IOException {
+        return Damage.spread(localDirectory, random);
     }
 
     /** Copies the local directory while it is in use, as a careless backup would. */

@@ -40,6 +40,7 @@ public final class LocalCluster implements AutoCloseable {
         tokens.save(directory.resolve("tokens"));
         // The launcher builds what is stale on its first call.
         Program.succeeds(options.launcher.toString(), "worker", "--help");
+        Program.succeeds(options.firstLauncher().toString(), "worker", "--help");
         store.awaitHealth();
         for (int number = 0; number < coordinatorCount; number++) {
             startCoordinator(directory.resolve("coordinator-" + number));
@@ -90,10 +91,17 @@ public final class LocalCluster implements AutoCloseable {
 
     private ProcessBuilder ledgerline(List<String> prefix, List<String> arguments) {
         ProcessBuilder command = new ProcessBuilder(new ArrayList<>(prefix));
-        command.command().add(options.launcher.toString());
+        command.command().add(options.firstLauncher().toString());
         command.command().addAll(arguments);
         command.environment().putAll(store.environment());
         return command;
+    }
+
+    /** Stops a process as an operator would, and starts it with the release under test. */
+    void upgrade(Program program) throws IOException, InterruptedException {
+        program.signal("TERM");
+        program.awaitExit();
+        program.startReplacing(options.firstLauncher().toString(), options.launcher.toString());
     }
 
     public Target target(String table) {

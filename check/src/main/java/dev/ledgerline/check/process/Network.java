@@ -26,10 +26,12 @@ final class Network {
         CUT_FROM_PEERS,
         CUT_FROM_STORE,
         /** Its writes land, and it never learns so. */
-        LOSE_STORE_REPLIES;
+        LOSE_STORE_REPLIES,
+        /** Done to two coordinators, which still reach each other and so can share an old view. */
+        CUT_TWO_FROM_STORE;
 
         boolean needsStoreServer() {
-            return this == CUT_FROM_STORE || this == LOSE_STORE_REPLIES;
+            return this == CUT_FROM_STORE || this == LOSE_STORE_REPLIES || this == CUT_TWO_FROM_STORE;
         }
     }
 
@@ -80,7 +82,7 @@ final class Network {
                     case DEAFEN -> List.of(fromPeers, requests);
                     case CUT_FROM_PEERS ->
                         List.of(toPeers, fromPeers, "ct mark != 0 " + requests, "ct mark != 0 " + replies);
-                    case CUT_FROM_STORE -> List.of(opened + " tcp dport " + storePort, fromStore);
+                    case CUT_FROM_STORE, CUT_TWO_FROM_STORE -> List.of(opened + " tcp dport " + storePort, fromStore);
                     case LOSE_STORE_REPLIES -> List.of(fromStore);
                 };
         nft(lost.stream()

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Optional;
 
 /** A process that can be harmed and started again. Thread-safe. */
@@ -39,6 +40,11 @@ class Program {
 
     void start() throws IOException {
         process = builder.start();
+    }
+
+    void startReplacing(String oldWord, String newWord) throws IOException {
+        Collections.replaceAll(builder.command(), oldWord, newWord);
+        start();
     }
 
     /** Starts it again if it has ended by itself, and says how it ended. */

@@ -26,6 +26,9 @@ public final class ReportedUsage {
         if (gauge(metrics, "spill_bytes") > 0) {
             recorder.add(new Reached("spill"));
         }
+        if (metrics.contains("\"peerSlots\"")) {
+            recorder.add(new Reached("followers asking the sequencer"));
+        }
     }
 
     /** Empty if the metrics were never read. */

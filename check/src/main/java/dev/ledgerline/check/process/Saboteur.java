@@ -2,11 +2,14 @@ package dev.ledgerline.check.process;
 
 import dev.ledgerline.check.history.Event.Fault;
 import dev.ledgerline.check.history.Event.Malformed;
+import dev.ledgerline.check.history.Event.Reached;
 import dev.ledgerline.check.history.Recorder;
 import dev.ledgerline.check.load.Crowd;
 import dev.ledgerline.check.load.Load;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Random;
@@ -28,7 +31,11 @@ public record Saboteur(LocalCluster cluster, String table, Duration lull, Record
         /** Restarts with the local directory as it was several faults ago. */
         KILL_AND_ROLL_BACK,
         /** Pauses about as long as it takes to be deposed, so that waking races with the takeover. */
-        STUTTER
+        STUTTER,
+        /** Restarts with every file of the local directory damaged. */
+        KILL_AND_DAMAGE,
+        /** Pauses another coordinator too, so that on waking each can confirm the other's old view. */
+        PAUSE_TWO
     }
 
     @Override
@@ -69,6 +76,9 @@ public record Saboteur(LocalCluster cluster, String table, Duration lull, Record
         Network network = cluster.network().orElseThrow();
         strike(cut, 2, victim -> {
             network.cut(cut, victim.port());
+            if (cut == Network.Cut.CUT_TWO_FROM_STORE) {
+                network.cut(cut, neighbourOf(victim).port());
+            }
             sleep(3_500, 6_000);
             network.heal();
         });
@@ -114,18 +124,32 @@ public record Saboteur(LocalCluster cluster, String table, Duration lull, Record
                 pause(victim, 900, 1_600);
                 pause(victim, 900, 1_600);
             }
-            case KILL, TERMINATE, KILL_AND_WIPE, KILL_AND_ROLL_BACK -> {
+            case PAUSE_TWO -> {
+                neighbourOf(victim).signal("STOP");
+                pause(victim, 3_500, 7_000);
+                neighbourOf(victim).signal("CONT");
+            }
+            case KILL, TERMINATE, KILL_AND_WIPE, KILL_AND_ROLL_BACK, KILL_AND_DAMAGE -> {
                 victim.signal(harm == Harm.TERMINATE ? "TERM" : "KILL");
                 victim.awaitExit();
                 if (harm == Harm.KILL_AND_WIPE) {
                     victim.wipe();
                 } else if (harm == Harm.KILL_AND_ROLL_BACK) {
                     victim.restoreBackup();
+                } else if (harm == Harm.KILL_AND_DAMAGE) {
+                    for (Path file : victim.damage(new Random(random.nextLong()))) {
+                        recorder.add(new Reached("damage in " + file.getName(file.getNameCount() - 2)));
+                    }
                 }
                 sleep(0, 3_000);
                 victim.start();
             }
         }
+    }
+
+    private Coordinator neighbourOf(Coordinator coordinator) {
+        List<Coordinator> all = cluster.coordinators();
+        return all.get((all.indexOf(coordinator) + 1) % all.size());
     }
 
     private void pause(Coordinator victim, int leastMillis, int mostMillis) throws IOException, InterruptedException {
