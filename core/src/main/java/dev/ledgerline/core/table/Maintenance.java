@@ -23,7 +23,9 @@ public final class Maintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
     private static final Duration STOP_WITHIN = Duration.ofSeconds(2);
     private static final Duration FOLLOW_EVERY = Duration.ofMillis(250);
-    private static final Duration IDLE_AFTER = Duration.ofSeconds(10);
+
+    /** Among many tables, one that seldom changes is followed only about once in so many commits. */
+    private static final int COMMITS_PER_LOOK = 8;
 
     /** However many tables are idle, the store is asked about one of them this often. */
     private static final Duration IDLE_LOOKS_APART = Duration.ofMillis(100);
@@ -93,13 +95,13 @@ public final class Maintenance implements AutoCloseable {
     private Duration follow(Table table) {
         table.chores().follow();
         TableLog log = table.log();
-        if (log.nowMillis() - log.head().peek().timeMillis() < IDLE_AFTER.toMillis()) {
-            return FOLLOW_EVERY;
-        }
+        long quietMillis = log.nowMillis() - log.head().peek().timeMillis();
         // At random, so that the looks are spread out, and a store that falls silent is soon noticed.
-        long meanMillis = IDLE_LOOKS_APART.toMillis() * ledger.openTables().size();
+        long idleMillis = Math.floorMod(
+                platform.randomLong(),
+                2 * IDLE_LOOKS_APART.toMillis() * ledger.openTables().size());
         return Duration.ofMillis(
-                Math.max(FOLLOW_EVERY.toMillis(), Math.floorMod(platform.randomLong(), 2 * meanMillis)));
+                Math.max(FOLLOW_EVERY.toMillis(), Math.min(COMMITS_PER_LOOK * quietMillis, idleMillis)));
     }
 
     private Kind every(String name, int mostThreads, Duration pause, Consumer<Chores> work) {
