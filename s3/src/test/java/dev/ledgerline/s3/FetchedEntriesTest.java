@@ -159,6 +159,38 @@ class FetchedEntriesTest {
         }
     }
 
+    @Test
+    void scatteredRowsThatAreReadOftenComeFromMemory() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(1 << 30)) {
+            Runs runs = new Runs(bucket.store, bucket.resources);
+            RunRef ref = write(runs);
+            Random random = new Random(2);
+            for (int plan = 0; plan < 2000; plan++) {
+                assertReads(runs.open(ref), 5, 6, 70_000, random.nextInt(ROWS), ROWS - 1);
+            }
+            for (int plan = 0; plan < 500; plan++) {
+                assertReads(runs.open(ref), 70_000);
+            }
+
+            bucket.store.delete(ref.objectNames());
+
+            assertReads(runs.open(ref), 70_000);
+        }
+    }
+
+    private static void assertReads(Run run, int... rows) {
+        RoaringBitmap chosen = RoaringBitmap.bitmapOf(rows);
+        EntryCursor entry = run.entries(chosen);
+        for (int row : chosen) {
+            assertThat(entry.advance()).isTrue();
+            assertThat(entry.row()).isEqualTo(row);
+            assertThat(entry.path()).isEqualTo(path(row));
+            assertThat(entry.size()).isEqualTo(row);
+            assertThat(entry.partitionId()).isZero();
+        }
+        assertThat(entry.advance()).isFalse();
+    }
+
     private static boolean await(CountDownLatch latch) throws IOException {
         try {
             return latch.await(10, TimeUnit.SECONDS);

@@ -4,7 +4,6 @@ import static dev.ledgerline.core.run.Checks.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -55,8 +54,38 @@ public final class EntryCursor {
         if (target == ChosenRows.NONE) {
             return false;
         }
-        moveTo(target);
+        if (chosenRows != null
+                && run.recent != null
+                && (open == null || !open.part().contains(target))) {
+            jumpTo(target, run.recent);
+        } else {
+            moveTo(target);
+        }
         return true;
+    }
+
+    /** Onto a row of a part that is not open. */
+    private void jumpTo(int target, RecentEntries recent) {
+        RecentEntries.Entry known = recent.find(target);
+        if (known == null) {
+            moveTo(target);
+            if (recent.admits(pathLength)) {
+                recent.add(new RecentEntries.Entry(
+                        row, Arrays.copyOf(path, pathLength), size, modificationTime, partitionAndFlags));
+                recent.addDictionary(run.partOf(row), partitionDictionary());
+            }
+            return;
+        }
+        open = null;
+        pageEndRow = 0;
+        dictionary = recent.dictionaryOf(run.partOf(target));
+        row = target;
+        pathLength = known.path().length;
+        path = path.length < pathLength ? new byte[pathLength + pathLength / 4] : path;
+        System.arraycopy(known.path(), 0, path, 0, pathLength);
+        size = known.size();
+        modificationTime = known.modificationTime();
+        partitionAndFlags = known.partitionAndFlags();
     }
 
     /** Moves onto a row, in either direction. Chosen rows up to it are passed for good. */
@@ -102,7 +131,7 @@ public final class EntryCursor {
         return partitionAndFlags & RowBatch.ALL_FLAGS;
     }
 
-    /** The partition values of this row's part, as text. It is the same object until the cursor leaves the part. */
+    /** The partition values of this row's part, as text. It is mostly the same object until the cursor leaves the part. */
     public BytesVector partitionDictionary() {
         BytesVector texts = dictionary;
         if (texts == null) {
@@ -138,8 +167,7 @@ public final class EntryCursor {
     }
 
     private Part part() {
-        return Objects.requireNonNull(open, "The cursor is before its first row")
-                .part();
+        return open != null ? open.part() : run.part(run.partOf(row));
     }
 
     private void moveTo(int target) {

@@ -22,8 +22,14 @@ public final class Run {
     private volatile @Nullable Footer manifest;
 
     final @Nullable Staging staging;
+    final @Nullable RecentEntries recent;
 
     Run(RunRef ref, IntFunction<RunObject> opener) {
+        this(ref, opener, null);
+    }
+
+    Run(RunRef ref, IntFunction<RunObject> opener, @Nullable RecentEntries recent) {
+        this.recent = recent;
         this.ref = ref;
         this.opener = opener;
         this.objects = new RunObject[ref.parts() + 1];
@@ -36,6 +42,7 @@ public final class Run {
         this.objects = same.objects;
         this.manifest = same.manifest;
         this.staging = staging;
+        this.recent = same.recent;
     }
 
     /** The same run, whose whole rows {@link BlockReader#readRows} may read through {@code staging}. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** The runs in one store: a table's {@code _ledgerline} folder, or a spill. Thread-safe. */
 public final class Runs {
@@ -16,6 +17,8 @@ public final class Runs {
 
     /** With its name and its share of the manifest. */
     private static final int OPEN_OBJECT_BYTES = 400;
+
+    private static final int LARGEST_SHARE_OF_CACHE = 32;
 
     private record Key(RunId run, Store store) {}
 
@@ -43,14 +46,17 @@ public final class Runs {
         if (inline != null) {
             return inline;
         }
+        IntFunction<RunObject> opener = part -> new StoredObject(ref.id(), part, store, location, resources.cache());
+        long bytes = (ref.parts() + 1L) * OPEN_OBJECT_BYTES + (long) ref.parts() * RecentEntries.MOST_BYTES_PER_PART;
+        if (!store.isRemote() || bytes > resources.cache().capacityBytes() / LARGEST_SHARE_OF_CACHE) {
+            return new Run(ref, opener);
+        }
         // Finding an object's local copy costs more than reading a page from it, so plans share the open runs.
         Key key = new Key(ref.id(), store);
-        Run run = store.isRemote() ? resources.cache().peek(key) : null;
+        Run run = resources.cache().peek(key);
         if (run == null || !run.ref().agreesWith(ref)) {
-            run = new Run(ref, part -> new StoredObject(ref.id(), part, store, location, resources.cache()));
-            if (store.isRemote()) {
-                resources.cache().put(key, run, (ref.parts() + 1L) * OPEN_OBJECT_BYTES);
-            }
+            run = new Run(ref, opener, new RecentEntries(ref.parts()));
+            resources.cache().put(key, run, bytes);
         }
         return run;
     }
