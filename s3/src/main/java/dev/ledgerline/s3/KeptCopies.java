@@ -41,7 +41,7 @@ final class KeptCopies {
     }
 
     /** Returns false if there was no room. */
-    boolean keep(String key, String owner, Supplier<List<Span>> wanted) {
+    boolean keep(String key, String owner, Supplier<List<Span>> wanted, byte @Nullable [] whole) {
         if (find(key) != null) {
             return true;
         }
@@ -54,7 +54,7 @@ final class KeptCopies {
         try {
             kept = disk.canHold(copy.bytes())
                     && copy.file().extend(copy.bytes()) >= 0
-                    && fill(key, copy, spans)
+                    && (whole == null ? fill(key, copy, spans) : fillFrom(whole, copy, spans))
                     && copy.finish(bucket.location(key));
             return kept;
         } finally {
@@ -82,6 +82,15 @@ final class KeptCopies {
 
     private Optional<KeptCopy> load(String key) {
         return Optional.ofNullable(KeptCopy.find(disk, bucket.location(key)));
+    }
+
+    private static boolean fillFrom(byte[] whole, KeptCopy copy, List<Span> spans) {
+        return spans.stream()
+                .allMatch(span -> span.end() <= whole.length
+                        && copy.file()
+                                .write(
+                                        copy.positionOf(span.offset(), span.length()),
+                                        ByteBuffer.wrap(whole, (int) span.offset(), (int) span.length())));
     }
 
     /** Takes from the cached chunks what they have, such as an object that this process uploaded. */

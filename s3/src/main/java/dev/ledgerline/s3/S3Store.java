@@ -99,8 +99,8 @@ final class S3Store implements Store {
     }
 
     @Override
-    public boolean keep(String name, String owner, Supplier<List<Span>> spans) {
-        return copies != null && copies.keep(Names.checked(name), owner, spans);
+    public boolean keep(String name, String owner, Supplier<List<Span>> spans, byte @Nullable [] whole) {
+        return copies != null && copies.keep(Names.checked(name), owner, spans, whole);
     }
 
     @Override

@@ -191,6 +191,20 @@ class FetchedEntriesTest {
         assertThat(entry.advance()).isFalse();
     }
 
+    @Test
+    void aRunFetchedForOneReadingTakesOneRequestAndLeavesOnlyItsPaths() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(1 << 30)) {
+            RunRef ref = write(new Runs(bucket.direct, bucket.resources), 20_000);
+            Runs runs = new Runs(bucket.store, bucket.resources);
+
+            runs.fetchForOneReading(ref).verify();
+            assertReads(runs.open(ref), 0, 9000, 19_999);
+
+            assertThat(bucket.relay.requests()).hasSize(1);
+            assertThat(bucket.resources.disk().cacheBytes()).isLessThan(ref.bytes() / 4);
+        }
+    }
+
     private static boolean await(CountDownLatch latch) throws IOException {
         try {
             return latch.await(10, TimeUnit.SECONDS);

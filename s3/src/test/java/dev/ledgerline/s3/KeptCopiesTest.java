@@ -50,13 +50,13 @@ class KeptCopiesTest {
 
     @Test
     void aCopyTakesOnlyItsOwnBytesAndOutlivesTheProcess() {
-        assertThat(store.keep("part", "run", () -> SPANS)).isTrue();
+        assertThat(store.keep("part", "run", () -> SPANS, null)).isTrue();
         assertThat(resources.disk().cacheBytes()).isLessThan(200_007 + 4096);
         assertReads("part", new Span(100_000, 60_000));
         restart();
         direct.delete(List.of("part"));
 
-        assertThat(store.keep("part", "run", List::of)).isTrue();
+        assertThat(store.keep("part", "run", List::of, null)).isTrue();
         SPANS.forEach(span -> assertCopied("part", span));
         assertCopied("part", new Span(150_003, 2));
         assertNotCopied(store, new Span(100_000, 60_000));
@@ -71,7 +71,7 @@ class KeptCopiesTest {
         }
         direct.delete(List.of("own"));
 
-        store.keep("own", "run", () -> SPANS);
+        store.keep("own", "run", () -> SPANS, null);
         restart();
 
         SPANS.forEach(span -> assertCopied("own", span));
@@ -80,7 +80,7 @@ class KeptCopiesTest {
     @Test
     void aHeldCopyOutlastsWhatIsOnlyRead() {
         resources.disk().hold("table", Set.of("run"));
-        store.keep("part", "run", () -> SPANS);
+        store.keep("part", "run", () -> SPANS, null);
         direct.delete(List.of("part"));
 
         for (int other = 0; other < 4; other++) {
@@ -98,13 +98,13 @@ class KeptCopiesTest {
         List<String> names = List.of("a", "b", "c");
         names.forEach(name -> direct.create(name, ByteBuffer.wrap(CONTENT)));
 
-        assertThat(names.stream().map(name -> store.keep(name, "run", () -> whole)))
+        assertThat(names.stream().map(name -> store.keep(name, "run", () -> whole, null)))
                 .containsExactly(true, true, false);
     }
 
     @Test
     void aDistrustedCopyDoesNotComeBack() {
-        store.keep("part", "run", () -> SPANS);
+        store.keep("part", "run", () -> SPANS, null);
         restart();
         store.distrust("part");
         restart();
@@ -115,7 +115,7 @@ class KeptCopiesTest {
 
     @Test
     void anotherStoreDoesNotSeeTheCopy() {
-        store.keep("part", "run", () -> SPANS);
+        store.keep("part", "run", () -> SPANS, null);
         restart();
 
         assertNotCopied(Stores.open(S3Server.shared().newLocation(), resources), SPANS.get(0));
@@ -124,7 +124,7 @@ class KeptCopiesTest {
     @Test
     void aCopyThatIsCutShortOrHasADamagedTableIsDropped() throws IOException {
         for (int fromEnd = 1; fromEnd <= 32; fromEnd++) {
-            store.keep("part", "run", () -> SPANS);
+            store.keep("part", "run", () -> SPANS, null);
             Path file = copies().get(0);
             byte[] bytes = Files.readAllBytes(file);
             bytes[bytes.length - fromEnd] ^= 1;
@@ -138,7 +138,7 @@ class KeptCopiesTest {
 
     @Test
     void aShortObjectLeavesNoCopy() throws IOException {
-        assertThatThrownBy(() -> store.keep("part", "run", () -> List.of(new Span(1_999_000, 2000))))
+        assertThatThrownBy(() -> store.keep("part", "run", () -> List.of(new Span(1_999_000, 2000)), null))
                 .isInstanceOf(CorruptException.class);
 
         assertThat(resources.disk().cacheBytes()).isZero();

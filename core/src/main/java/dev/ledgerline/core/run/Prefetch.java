@@ -42,14 +42,11 @@ public final class Prefetch {
         }
     }
 
-    /** Such a run comes whole in the first round, which takes less time than the other two would. */
-    private static final int SMALL_RUN_BYTES = 4 << 20;
-
     private final List<Need> needs = new ArrayList<>();
 
     /** The run if it is small and new to this process, as a busy table's are several times a second. */
     public void addIfSmall(Run run) {
-        if (run.isRemote() && isSmall(run) && run.object(0).copy() == null) {
+        if (run.isRemote() && Runs.isSmall(run.ref()) && run.object(0).copy() == null) {
             needs.add(new Need(run, 0, (part, out) -> {}, (part, out) -> {}));
         }
     }
@@ -98,15 +95,11 @@ public final class Prefetch {
     }
 
     private static void visitFirst(Run run, int number, Extents.Stretches out) {
-        if (isSmall(run) && run.object(number).copy() == null) {
+        if (Runs.isSmall(run.ref()) && run.object(number).copy() == null) {
             out.accept(0, run.ref().bytes());
         } else {
             run.visitFooter(number, out);
         }
-    }
-
-    private static boolean isSmall(Run run) {
-        return run.partCount() == 1 && run.ref().bytes() <= SMALL_RUN_BYTES;
     }
 
     private void round(BiConsumer<Need, Extents.Stretches> step) {

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
@@ -9,9 +10,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The runs in one store: a table's {@code _ledgerline} folder, or a spill. Thread-safe. */
 public final class Runs {
+    /** Up to here, fetching a run whole takes less time than fetching its footer first. */
+    public static final int SMALL_RUN_BYTES = 4 << 20;
+
     private static final int FETCHED_WHOLE_BYTES = 1 << 20;
     private static final int PARTS_FETCHED_AT_ONCE = 12;
 
@@ -75,40 +80,73 @@ public final class Runs {
         if (ref.isInline()) {
             return true;
         }
-        if (ref.parts() == 1 && ref.bytes() <= FETCHED_WHOLE_BYTES) {
-            return keep(ref, 0, out -> out.accept(0, ref.bytes()));
+        if (isKeptWhole(ref)) {
+            return keep(ref, 0, null, out -> out.accept(0, ref.bytes()));
         }
         Run run = open(ref);
-        if (run.hasManifest() && !keep(ref, Layout.MANIFEST, out -> visitManifest(ref, out))) {
+        if (run.hasManifest() && !keep(ref, Layout.MANIFEST, null, out -> visitManifest(ref, out))) {
             return false;
         }
         AtomicInteger next = new AtomicInteger();
         AtomicBoolean fits = new AtomicBoolean(true);
         resources.cores().forEachBlocking(Math.min(ref.parts(), PARTS_FETCHED_AT_ONCE), fetcher -> {
             for (int part = next.getAndIncrement(); part < ref.parts() && fits.get(); part = next.getAndIncrement()) {
-                fits.compareAndSet(true, keepEntries(run, part));
+                fits.compareAndSet(true, keepEntries(run, part, null));
             }
         });
         return fits.get();
+    }
+
+    /**
+     * Like {@link #fetchEntries}, for a run whose statistics are about to be read once. One of up to {@link
+     * #SMALL_RUN_BYTES} comes in a single request and is returned in memory, so that they never reach the disk.
+     */
+    public Run fetchForOneReading(RunRef ref) {
+        if (ref.isInline() || !isSmall(ref) || isKeptWhole(ref)) {
+            fetchEntries(ref);
+            return open(ref);
+        }
+        String name = Layout.objectName(ref.id(), 0);
+        byte[] whole = store.read(name);
+        if (whole == null) {
+            throw CorruptException.missing(name);
+        }
+        InlineObject object = new InlineObject(ref.id(), whole);
+        Run run = new Run(ref, part -> object);
+        keepEntries(run, 0, whole);
+        return run;
+    }
+
+    static boolean isSmall(RunRef ref) {
+        return ref.parts() == 1 && ref.bytes() <= SMALL_RUN_BYTES;
+    }
+
+    /** A lone block has no directory, so every plan reads it for its bounds. */
+    private static boolean isKeptWhole(RunRef ref) {
+        return isSmall(ref) && (ref.bytes() <= FETCHED_WHOLE_BYTES || ref.rows() <= Layout.BLOCK_ROWS);
     }
 
     private static void visitManifest(RunRef ref, Extents.Stretches out) {
         ref.visitFooter((offset, length) -> out.accept(0, offset + length));
     }
 
-    private boolean keepEntries(Run run, int part) {
-        return keep(run.ref(), part, out -> {
+    private boolean keepEntries(Run run, int part, byte @Nullable [] whole) {
+        return keep(run.ref(), part, whole, out -> {
             run.part(part).visitAllButBlocks(out);
             run.visitFooter(part, out);
         });
     }
 
-    private boolean keep(RunRef ref, int part, Consumer<Extents.Stretches> stretches) {
-        return store.keep(Layout.objectName(ref.id(), part), ref.id().toString(), () -> {
-            List<Store.Span> spans = new ArrayList<>();
-            stretches.accept((offset, length) -> spans.add(new Store.Span(offset, length)));
-            return Store.Span.joined(spans, 0);
-        });
+    private boolean keep(RunRef ref, int part, byte @Nullable [] whole, Consumer<Extents.Stretches> stretches) {
+        return store.keep(
+                Layout.objectName(ref.id(), part),
+                ref.id().toString(),
+                () -> {
+                    List<Store.Span> spans = new ArrayList<>();
+                    stretches.accept((offset, length) -> spans.add(new Store.Span(offset, length)));
+                    return Store.Span.joined(spans, 0);
+                },
+                whole);
     }
 
     public void delete(RunRef ref) {

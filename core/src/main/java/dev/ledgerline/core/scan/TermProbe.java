@@ -22,6 +22,9 @@ final class TermProbe implements Probe {
     /** The same for a block of numbers of which only a few rows are tested. */
     private static final int LEAVES_PER_SPARSE_BLOCK = 3;
 
+    /** An index is local, where blocks may have to be fetched. */
+    private static final int LEAVES_PER_REQUEST = 1024;
+
     /** A condition may have thousands of terms, so a longer list is found again when it is needed. */
     private static final int MOST_HELD_LEAVES = 32;
 
@@ -86,7 +89,9 @@ final class TermProbe implements Probe {
     @Override
     public RoaringBitmap keep(RoaringBitmap candidates) {
         boolean search = leafCount(Integer.MAX_VALUE) != NO_INDEX
-                && leafCount <= leavesPerBlock(candidates) * mostBlocksToRead(candidates);
+                && leafCount
+                        <= leavesPerBlock(candidates) * mostBlocksToRead(candidates)
+                                + (run.isRemote() ? LEAVES_PER_REQUEST : 0);
         if (section.isPostponed()) {
             return new RoaringBitmap();
         }

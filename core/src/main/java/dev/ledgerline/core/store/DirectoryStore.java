@@ -93,7 +93,7 @@ final class DirectoryStore implements Store {
 
     /** Reads the range and drops it, which leaves it in the system's page cache. */
     @Override
-    public boolean keep(String name, String owner, Supplier<List<Span>> spans) {
+    public boolean keep(String name, String owner, Supplier<List<Span>> spans, byte @Nullable [] whole) {
         spans.get().forEach(span -> readIntoPageCache(name, span.offset(), span.length()));
         return true;
     }

@@ -57,9 +57,9 @@ final class FolderStore implements Store {
     }
 
     @Override
-    public boolean keep(String name, String owner, Supplier<List<Span>> spans) {
+    public boolean keep(String name, String owner, Supplier<List<Span>> spans, byte @Nullable [] whole) {
         try {
-            return parent.keep(prefix + name, owner, spans);
+            return parent.keep(prefix + name, owner, spans, whole);
         } catch (CorruptException damage) {
             throw damage.renamed(name);
         }

@@ -89,9 +89,10 @@ public interface Store {
      *
      * @param owner see {@link LocalDisk#hold}
      * @param spans ascending and apart, and the same at every call; not asked for if the copy exists
+     * @param whole the object, if the caller has it at hand
      * @return false if there was no room
      */
-    default boolean keep(String name, String owner, Supplier<List<Span>> spans) {
+    default boolean keep(String name, String owner, Supplier<List<Span>> spans, byte @Nullable [] whole) {
         return true;
     }
 

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
@@ -17,18 +18,24 @@ final class Indexing {
     private Indexing() {}
 
     static void ahead(Storage storage, Planner planner, TableState state, Change change) {
-        ahead(storage, planner, state, change.adds());
+        ahead(
+                storage,
+                planner,
+                state,
+                change.adds().stream()
+                        .filter(ref -> !ref.isInline())
+                        .map(storage.runs()::open)
+                        .toList());
     }
 
-    static void ahead(Storage storage, Planner planner, TableState state, List<RunRef> runs) {
-        for (RunRef ref : runs) {
-            if (!ref.isInline()) {
-                try {
-                    planner.prepare(storage.runs().open(ref), storage.open(state.files()));
-                } catch (CorruptException e) {
-                    // The state may be old. Whoever needs the object deals with its loss.
-                    LOG.debug("Not indexing ahead: {}", e.detail());
-                }
+    static void ahead(Storage storage, Planner planner, TableState state, List<Run> runs) {
+        List<MaskedRun> like = runs.isEmpty() ? List.of() : storage.open(state.files());
+        for (Run run : runs) {
+            try {
+                planner.prepare(run, like);
+            } catch (CorruptException e) {
+                // The state may be old. Whoever needs the object deals with its loss.
+                LOG.debug("Not indexing ahead: {}", e.detail());
             }
         }
     }

@@ -50,7 +50,7 @@ final class PreviewWarmer {
         ready = run.id();
         hold(List.of(run));
         storage.runs().fetchEntries(run);
-        Indexing.ahead(storage, planner, state, List.of(run));
+        Indexing.ahead(storage, planner, state, List.of(storage.runs().open(run)));
         return true;
     }
 

@@ -1,9 +1,14 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.merge.MergeObjects;
+import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
@@ -18,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
 /**
@@ -77,22 +83,36 @@ final class ResultWarmer {
     }
 
     private void warmSome(TableState state, MergeObjects objects, Progress progress) {
-        List<Integer> tasks = Stream.generate(progress.waiting::remove)
-                .limit(Math.min(RESULTS_AT_ONCE, progress.waiting.size()))
-                .toList();
-        Change[] results = new Change[tasks.size()];
-        storage.resources().cores().forEachBlocking(tasks.size(), i -> {
-            Change result = objects.result(tasks.get(i));
-            result.adds().forEach(storage.runs()::fetchEntries);
-            // Only the commit reads these.
-            if (table.head().leads(state)) {
-                result.removes().forEach(storage.runs()::fetchEntries);
-            }
-            results[i] = result;
-        });
-        Stream.of(results).flatMap(Change::runs).forEach(progress.runs::add);
-        holdRuns();
-        Stream.of(results).forEach(result -> Indexing.ahead(storage, planner, state, result));
+        MemoryBudget budget = storage.resources().memory();
+        long affordable = budget.shareBytes(Use.MAINTENANCE) / 4 / Runs.SMALL_RUN_BYTES;
+        int count = (int) Math.min(progress.waiting.size(), Math.max(1, Math.min(RESULTS_AT_ONCE, affordable)));
+        List<Integer> tasks =
+                Stream.generate(progress.waiting::remove).limit(count).toList();
+        Queue<RunRef> fetched = new ConcurrentLinkedQueue<>();
+        Queue<Run> adds = new ConcurrentLinkedQueue<>();
+        try (Reservation memory =
+                budget.tryReserve(Use.MAINTENANCE, "merge results", (long) count * Runs.SMALL_RUN_BYTES)) {
+            storage.resources().cores().forEachBlocking(count, i -> {
+                Change result = objects.result(tasks.get(i));
+                result.adds().forEach(run -> adds.add(fetch(run, memory != null)));
+                // Only the commit reads these.
+                if (table.head().leads(state)) {
+                    result.removes().forEach(storage.runs()::fetchEntries);
+                }
+                result.runs().forEach(fetched::add);
+            });
+            progress.runs.addAll(fetched);
+            holdRuns();
+            Indexing.ahead(storage, planner, state, List.copyOf(adds));
+        }
+    }
+
+    private Run fetch(RunRef run, boolean mayUseMemory) {
+        if (mayUseMemory) {
+            return storage.runs().fetchForOneReading(run);
+        }
+        storage.runs().fetchEntries(run);
+        return storage.runs().open(run);
     }
 
     private void holdRuns() {

@@ -131,7 +131,7 @@ final class Warmer {
             if (!storage.runs().fetchEntries(run)) {
                 fetched.remove(run.id());
             } else if (fetched.add(run.id()) && run.id().bornSlot() >= firstSlot) {
-                Indexing.ahead(storage, planner, state, List.of(run));
+                Indexing.ahead(storage, planner, state, List.of(storage.runs().open(run)));
             }
         } catch (CorruptException e) {
             // It may have been cleaned up by now. Whoever needs the object deals with its loss.

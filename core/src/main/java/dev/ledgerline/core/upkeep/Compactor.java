@@ -22,7 +22,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
@@ -35,6 +34,9 @@ import java.util.stream.Stream;
 public final class Compactor {
     /** A merge of more rows has a lane of its own, and goes to a worker if there is one. */
     public static final long LARGE_ROWS = 300_000;
+
+    /** A merge leaves hundreds of runs at once, and every plan pays for each until it is compacted. */
+    private static final int JOBS_OFFERED_AT_ONCE = 8;
 
     private static final int MIN_UNSAVED_DEAD_ROWS = 256;
     /**
@@ -61,7 +63,11 @@ public final class Compactor {
     /** Inputs of the merges under way, and runs that cannot be read. */
     private final Set<RunId> unavailable = ConcurrentHashMap.newKeySet();
 
-    private record Job(List<RunId> inputs, long rows, Supplier<Relayout> work) {
+    private record Job(List<RunId> inputs, long rows, boolean mergesFiles, Supplier<Relayout> work) {
+        Job(List<RunId> inputs, long rows, Supplier<Relayout> work) {
+            this(inputs, rows, false, work);
+        }
+
         Lane lane() {
             return Lane.of(rows);
         }
@@ -90,7 +96,7 @@ public final class Compactor {
         return Objects.requireNonNull(previews.get(lane));
     }
 
-    /** Does one job of {@code lane}. Returns whether there was one. */
+    /** Does one job of {@code lane}, or several if workers can take them. Returns whether there was any. */
     public boolean runDue(Lane lane) {
         Lock lock = Objects.requireNonNull(lanes.get(lane));
         if (!lock.tryLock()) {
@@ -101,10 +107,18 @@ public final class Compactor {
             if (!table.head().leads(state) || !state.exists() || state.upkeep().hasDiverged()) {
                 return false;
             }
-            Optional<Job> job =
-                    jobs(state).filter(candidate -> candidate.lane() == lane).findFirst();
-            job.ifPresent(this::run);
-            return job.isPresent();
+            List<Job> jobs = jobs(state).filter(job -> job.lane() == lane).toList();
+            List<Job> offered = lane == Lane.LARGE && offers.hasWorkers()
+                    ? jobs.stream()
+                            .filter(Job::mergesFiles)
+                            .limit(JOBS_OFFERED_AT_ONCE)
+                            .toList()
+                    : List.of();
+            List<Job> chosen = Stream.concat(jobs.stream().limit(1), offered.stream())
+                    .distinct()
+                    .toList();
+            storage.resources().cores().forEachBlocking(chosen.size(), i -> run(chosen.get(i)));
+            return !chosen.isEmpty();
         } finally {
             lock.unlock();
         }
@@ -203,7 +217,7 @@ public final class Compactor {
         for (List<LiveRun> inputs : CompactionPolicy.forFiles(state.files(), id -> !unavailable.contains(id))) {
             long rows = inputs.stream().mapToLong(LiveRun::liveRows).sum();
             jobs.add(new Job(
-                    inputs.stream().map(LiveRun::id).toList(), rows, () -> mergeFiles(inputs, priorityOf(rows))));
+                    inputs.stream().map(LiveRun::id).toList(), rows, true, () -> mergeFiles(inputs, priorityOf(rows))));
         }
         for (Shelf shelf : Shelf.values()) {
             for (List<DatedRun> inputs :

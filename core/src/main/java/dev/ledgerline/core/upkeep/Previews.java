@@ -6,7 +6,7 @@ import dev.ledgerline.core.run.RunRef;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +31,12 @@ public final class Previews {
 
     private final Platform platform;
     private final Map<String, Visit> visits = new ConcurrentHashMap<>();
-    private final AtomicReference<@Nullable RunRef> current = new AtomicReference<>();
+    private final Lock turn;
+    private volatile @Nullable RunRef current;
 
     Previews(Platform platform) {
         this.platform = platform;
+        this.turn = platform.newLock();
     }
 
     /**
@@ -43,24 +45,26 @@ public final class Previews {
      * @param ready the last that it has prepared
      */
     public @Nullable RunRef visit(String coordinator, @Nullable RunId ready) {
-        RunRef run = current.get();
+        RunRef run = current;
         RunRef shown = run == null || run.id().equals(ready) ? null : run;
         visits.put(coordinator, new Visit(platform.nanoTime(), ready, shown));
         return shown;
     }
 
-    /** Returns after {@code prepareHere}, once the others are ready too or have had their time. While one run is shown, another is not. */
+    /** Returns after {@code prepareHere}, once the others are ready too or have had their time. Callers take turns. */
     void show(RunRef run, Runnable prepareHere) {
-        boolean shown = run.rows() >= FEWEST_ROWS && current.compareAndSet(null, run);
+        turn.lock();
         try {
+            current = run.rows() >= FEWEST_ROWS ? run : null;
             prepareHere.run();
             long deadline = platform.nanoTime()
                     + PATIENCE.plus(PATIENCE_PER_ROW.multipliedBy(run.rows())).toNanos();
-            while (shown && isAwaited(run) && platform.nanoTime() - deadline < 0) {
+            while (current != null && isAwaited(run) && platform.nanoTime() - deadline < 0) {
                 platform.sleep(POLL);
             }
         } finally {
-            current.compareAndSet(run, null);
+            current = null;
+            turn.unlock();
         }
     }
 

@@ -15,6 +15,9 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.upkeep.CompactionTask;
+import dev.ledgerline.core.upkeep.Compactor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +70,36 @@ class WorkerCompactionTest {
             assertThat(store.names()).anyMatch(name -> name.endsWith(".job"));
             assertThat(table.read(At.newest()).files().get(0).run().ref()).isNotEqualTo(before);
             assertThat(table.describe(At.newest()).liveFiles()).isEqualTo(FILES);
+        }
+    }
+
+    @Test
+    void severalLargeMergesAreOfferedAtOnce() throws Exception {
+        try (TestResources resources = TestResources.create(256 << 20);
+                Ledger ledger = new Ledger(store, resources.resources(), alone())) {
+            Table table = ledger.create("t", TableFixture.DEFINITION);
+            for (int run = 0; run < 128; run++) {
+                try (ChangeBuilder change = table.newChange()) {
+                    for (int i = 0; i < 5000; i++) {
+                        change.add(run + "/" + i, i, 0, Map.of(), null, true);
+                    }
+                    table.commit(TableFixture.stored(table.log().storage(), change.finish()), CommitOptions.NONE);
+                }
+            }
+            assertThat(ledger.lease()).isEmpty();
+
+            CompletableFuture<Boolean> round =
+                    CompletableFuture.supplyAsync(() -> ledger.compactDue(Compactor.Lane.LARGE));
+            List<Lease> leases = new ArrayList<>();
+            while (leases.size() < 2 && !round.isDone()) {
+                ledger.lease().ifPresent(leases::add);
+            }
+            assertThat(leases).hasSize(2);
+            leases.forEach(lease -> new CompactionTask(table.log().storage(), RunId.parse(lease.id())).carryOut());
+
+            assertThat(round.get()).isTrue();
+            assertThat(table.read(At.newest()).files()).hasSize(2);
+            assertThat(table.describe(At.newest()).liveFiles()).isEqualTo(128 * 5000);
         }
     }
 

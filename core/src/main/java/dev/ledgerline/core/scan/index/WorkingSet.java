@@ -6,6 +6,7 @@ import dev.ledgerline.core.store.LocalDisk;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The index files that plans have used lately. On a disk too small for all that are wanted, each new index would evict
@@ -19,6 +20,10 @@ final class WorkingSet {
     private final Platform platform;
     private final LocalDisk disk;
     private final Map<CacheFile, Long> lastUseNanos = new ConcurrentHashMap<>();
+    /** Too high by what has gone since the last count. */
+    private final AtomicLong mostUsedBytes = new AtomicLong();
+
+    private volatile int countedFiles;
 
     WorkingSet(Platform platform, LocalDisk disk) {
         this.platform = platform;
@@ -28,18 +33,28 @@ final class WorkingSet {
     void noteUse(CacheFile file) {
         long now = platform.nanoTime();
         Long last = lastUseNanos.get(file);
-        if (last == null || now - last > LATELY.toNanos() / 16) {
-            lastUseNanos.put(file, now);
+        if ((last == null || now - last > LATELY.toNanos() / 16) && lastUseNanos.put(file, now) == null) {
+            mostUsedBytes.addAndGet(file.size());
         }
     }
 
     /** The last eighth of the disk is for builds in progress, and for the small runs that keep replacing each other. */
     boolean hasRoomFor(Section section) {
-        long now = platform.nanoTime();
-        lastUseNanos.entrySet().removeIf(use -> use.getKey().isGone() || now - use.getValue() > LATELY.toNanos());
-        long used = lastUseNanos.keySet().stream().mapToLong(CacheFile::size).sum();
         long wanted = (long) section.rows() * USUAL_BYTES_PER_ROW;
         long spare = disk.capBytes() / 8;
-        return used + wanted <= disk.capBytes() - (wanted > spare / 256 ? spare : spare / 2);
+        long room = disk.capBytes() - (wanted > spare / 256 ? spare : spare / 2) - wanted;
+        if (mostUsedBytes.get() > room || lastUseNanos.size() > 2 * countedFiles) {
+            count();
+        }
+        return mostUsedBytes.get() <= room;
+    }
+
+    /** Visits every file, so a merge's thousands of small builds must not each do it. */
+    private void count() {
+        long now = platform.nanoTime();
+        lastUseNanos.entrySet().removeIf(use -> use.getKey().isGone() || now - use.getValue() > LATELY.toNanos());
+        mostUsedBytes.set(
+                lastUseNanos.keySet().stream().mapToLong(CacheFile::size).sum());
+        countedFiles = lastUseNanos.size();
     }
 }
