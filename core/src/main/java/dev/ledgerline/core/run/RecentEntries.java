@@ -1,6 +1,5 @@
 package dev.ledgerline.core.run;
 
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +24,7 @@ final class RecentEntries {
 
     private final @Nullable Entry[] entries;
     private final @Nullable Dictionary[] dictionaries;
+    private int misses;
 
     RecentEntries(int parts) {
         this.entries = new Entry[parts * SLOTS_PER_PART];
@@ -38,7 +38,7 @@ final class RecentEntries {
     }
 
     boolean admits(int pathLength) {
-        return pathLength <= LONGEST_PATH_BYTES && ThreadLocalRandom.current().nextInt(READS_PER_ADMISSION) == 0;
+        return pathLength <= LONGEST_PATH_BYTES && Hashes.fold(++misses) % READS_PER_ADMISSION == 0;
     }
 
     void add(Entry entry) {

@@ -25,7 +25,18 @@ public final class Runs {
 
     private static final int LARGEST_SHARE_OF_CACHE = 32;
 
-    private record Key(RunId run, Store store) {}
+    private record Key(RunId run, Store store) {
+        /** Without the store's, which differs from one process to the next. */
+        @Override
+        public int hashCode() {
+            return run.hashCode();
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key that && run.equals(that.run) && store.equals(that.store);
+        }
+    }
 
     private final Store store;
     private final String location;
