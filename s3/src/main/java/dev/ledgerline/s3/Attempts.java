@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import org.apache.hc.client5.http.impl.ConnectionShutdownException;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.AbortedException;
@@ -50,7 +51,10 @@ final class Attempts {
                 return request.apply(AwsRequestOverrideConfiguration.builder()
                         .apiCallAttemptTimeout(timeout)
                         .build());
-            } catch (SdkException | UncheckedIOException | CancellationException failure) {
+            } catch (SdkException
+                    | UncheckedIOException
+                    | CancellationException
+                    | ConnectionShutdownException failure) {
                 prepareRetry(failure);
             }
         }
@@ -70,9 +74,10 @@ final class Attempts {
             deadConnections++;
             return;
         }
-        // The SDK does not translate a deadline that passes during the wait for a pooled connection.
-        boolean timedOut =
-                failure instanceof ApiCallAttemptTimeoutException || failure instanceof CancellationException;
+        // The SDK does not translate a deadline that passes while it waits for a pooled connection, or connects.
+        boolean timedOut = failure instanceof ApiCallAttemptTimeoutException
+                || failure instanceof CancellationException
+                || failure instanceof ConnectionShutdownException;
         failures++;
         timeouts += timedOut ? 1 : 0;
         if (!mayPass(failure) || failures == MOST_ATTEMPTS || timeouts == MOST_TIMEOUTS) {
