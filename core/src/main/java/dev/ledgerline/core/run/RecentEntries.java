@@ -58,6 +58,6 @@ final class RecentEntries {
     }
 
     private int slotOf(int row) {
-        return (int) ((Hashes.fold(row) >>> Integer.SIZE) * entries.length >>> Integer.SIZE);
+        return (int) (((Hashes.fold(row) >>> Integer.SIZE) * entries.length) >>> Integer.SIZE);
     }
 }
