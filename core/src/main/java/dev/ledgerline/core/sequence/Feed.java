@@ -38,8 +38,6 @@ public final class Feed {
     private static final int PATIENCE_IN_ROUND_TRIPS = 6;
 
     private static final Duration MOST_PATIENCE = Duration.ofMillis(500);
-    private static final Duration FIRST_REST = Duration.ofMillis(25);
-    private static final int MOST_DOUBLINGS = 7;
 
     private final TableLog table;
     private final Head head;
@@ -51,7 +49,8 @@ public final class Feed {
     /** Gets a permit when the latest question has been dealt with. */
     private final AtomicReference<Semaphore> latest = new AtomicReference<>(new Semaphore(1));
 
-    private volatile @Nullable Rest rest;
+    /** The sequencer that last gave no answer in time. Reads do not wait for it again until a {@link #retry} succeeds. */
+    private volatile Entry.@Nullable Fence missed;
 
     /** Reaches {@link #answer} in another process. */
     public interface Line {
@@ -65,9 +64,6 @@ public final class Feed {
     private static final class Reader extends Combiner.Waiter {
         OptionalLong last = OptionalLong.empty();
     }
-
-    /** A sequencer that gave no answer is left alone for a while, and twice as long after each further miss. */
-    private record Rest(long term, int doublings, long untilNanos) {}
 
     private Feed(TableLog table, Line line, LongSupplier spareBytes) {
         this.table = table;
@@ -103,9 +99,19 @@ public final class Feed {
         return new SlotBatch(last.getAsLong(), recent.endingAt(last.getAsLong(), after)).encode();
     }
 
+    /** For background work: asks a sequencer that reads have given up on. */
+    public void retry() {
+        TableState known = head.peek();
+        if (known.sequencer() != null
+                && !isWorthAsking(known)
+                && (head.leads(known) ? table.sequencer().lastSlot(patience()) : ask(known)).isPresent()) {
+            missed = null;
+        }
+    }
+
     private OptionalLong lastSlot() {
         TableState known = head.peek();
-        if (!table.storage().store().isRemote() || known.sequencer() == null || isResting(known)) {
+        if (!table.storage().store().isRemote() || !isWorthAsking(known)) {
             return OptionalLong.empty();
         } else if (head.leads(known)) {
             return noted(known, table.sequencer().lastSlot(patience()));
@@ -126,8 +132,7 @@ public final class Feed {
         List<Reader> waiting = readers.takeAll();
         readers.serve(waiting, Head::failedToRead, () -> {
             TableState known = head.peek();
-            OptionalLong last =
-                    known.sequencer() == null || isResting(known) ? OptionalLong.empty() : noted(known, ask(known));
+            OptionalLong last = isWorthAsking(known) ? noted(known, ask(known)) : OptionalLong.empty();
             waiting.forEach(reader -> reader.last = last);
         });
     }
@@ -191,20 +196,13 @@ public final class Feed {
                 MOST_PATIENCE, LEAST_PATIENCE.plus(table.log().roundTrip().multipliedBy(PATIENCE_IN_ROUND_TRIPS))));
     }
 
-    private boolean isResting(TableState known) {
-        Rest now = rest;
-        return now != null && known.isSequencedBy(now.term()) && platform.nanoTime() - now.untilNanos() < 0;
+    private boolean isWorthAsking(TableState known) {
+        return known.sequencer() != null && !known.sequencer().equals(missed);
     }
 
     private OptionalLong noted(TableState known, OptionalLong last) {
-        if (last.isPresent()) {
-            rest = null;
-        } else if (!isResting(known)) {
-            Rest before = rest;
-            long term = Objects.requireNonNull(known.sequencer()).term();
-            int doublings =
-                    before == null || before.term() != term ? 0 : Math.min(MOST_DOUBLINGS, before.doublings() + 1);
-            rest = new Rest(term, doublings, platform.nanoTime() + (FIRST_REST.toNanos() << doublings));
+        if (last.isEmpty()) {
+            missed = known.sequencer();
         }
         return last;
     }

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
@@ -24,6 +25,7 @@ final class Chores {
     private final TableLog table;
     private final Desk desk;
     private final Router router;
+    private final Feed feed;
     private final Recovery recovery;
     private final Warmer warmer;
     private final boolean hasPeers;
@@ -32,10 +34,11 @@ final class Chores {
     private final Map<String, Long> notBeforeNanos = new ConcurrentHashMap<>();
     private final AtomicLong failedRounds = new AtomicLong();
 
-    Chores(TableLog table, Desk desk, Router router, Recovery recovery, Warmer warmer, Peers peers) {
+    Chores(TableLog table, Desk desk, Router router, Feed feed, Recovery recovery, Warmer warmer, Peers peers) {
         this.table = table;
         this.desk = desk;
         this.router = router;
+        this.feed = feed;
         this.recovery = recovery;
         this.warmer = warmer;
         this.hasPeers = !peers.self().isEmpty();
@@ -64,6 +67,7 @@ final class Chores {
             if (table.storage().store().isRemote()) {
                 // What the sequencer tells says nothing of this process's own way to the store.
                 table.log().sound();
+                feed.retry();
             }
             TableState state = table.head().current();
             // Only the sequencer can publish a way around damage.

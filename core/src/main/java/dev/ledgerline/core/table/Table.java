@@ -63,7 +63,7 @@ public final class Table {
         this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         Warmer warmer = new Warmer(table, planner, router, peers);
         Scout scout = new Scout(table, warmer::isWarm);
-        this.chores = new Chores(table, desk, router, recovery, warmer, peers);
+        this.chores = new Chores(table, desk, router, feed, recovery, warmer, peers);
         this.merges = new Merges(table, planner, scout, router, recovery);
         this.dataFiles = root.under(name);
         this.vacuum = new Vacuum(table, dataFiles, router, recovery);

@@ -27,7 +27,7 @@ class FeedRacesTest {
     void follow() {
         sequencer.append(1);
         follower.assertCurrent();
-        follower.version();
+        follower.ledger.follow();
     }
 
     @AfterEach
@@ -91,7 +91,7 @@ class FeedRacesTest {
     }
 
     @Test
-    void aSilentSequencerIsLeftAloneForAWhileAndThenAskedAgain() {
+    void readsDoNotWaitForASilentSequencerUntilItHasAnsweredInTheBackground() {
         AtomicInteger questions = new AtomicInteger();
         follower.feedLink = delivery -> {
             questions.incrementAndGet();
@@ -103,16 +103,22 @@ class FeedRacesTest {
         }
         assertThat(questions).hasValue(1);
 
-        cluster.clock.advance(Duration.ofSeconds(5));
-        follower.version();
+        follower.ledger.follow();
         assertThat(questions).hasValue(2);
+
+        follower.feedLink = Cluster.Delivery::arrive;
+        follower.ledger.follow();
+        List<StoreStep> steps = follower.store.recordSteps();
+        follower.version();
+        assertThat(steps).isEmpty();
     }
 
     @Test
     void anAnswerThatIsDamagedOrCutShortIsPassedOver() {
         for (int cut : new int[] {0, 1, 9}) {
+            follower.feedLink = Cluster.Delivery::arrive;
+            follower.ledger.follow();
             sequencer.append(1);
-            cluster.clock.advance(Duration.ofSeconds(5));
             follower.feedLink = delivery -> {
                 byte[] answer = delivery.arrive();
                 answer[answer.length - 20] ^= 1;
