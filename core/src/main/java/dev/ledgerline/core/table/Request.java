@@ -27,6 +27,11 @@ sealed interface Request {
 
     Answer answer(Desk desk);
 
+    /** The same without its shortcuts, which earlier releases cannot decode. */
+    default Request plain() {
+        return this;
+    }
+
     record Create(String id, TableDefinition definition) implements Request {
         @Override
         public Answer answer(Desk desk) {
@@ -52,6 +57,11 @@ sealed interface Request {
         public Answer answer(Desk desk) {
             return Answer.of(desk.commit(commit, findings));
         }
+
+        @Override
+        public Request plain() {
+            return new Commit(commit, null);
+        }
     }
 
     record Checkpoint(boolean full) implements Request {
@@ -73,6 +83,11 @@ sealed interface Request {
         @Override
         public Answer answer(Desk desk) {
             return Answer.of(desk.merges().commit(id, findings));
+        }
+
+        @Override
+        public Request plain() {
+            return new CommitMerge(id, null);
         }
     }
 

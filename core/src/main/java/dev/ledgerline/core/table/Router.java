@@ -36,6 +36,7 @@ final class Router {
     private final Desk desk;
     private final Recovery recovery;
     private final Silence silence = new Silence();
+    private volatile Entry.@Nullable Fence ofEarlierRelease;
 
     /** A request for the sequencer of one term, which the next fence makes void. */
     private record Forwarded(long term, Request request) {}
@@ -76,9 +77,18 @@ final class Router {
     }
 
     private Reply call(Entry.Fence sequencer, Request request) {
-        byte[] sealed = Envelope.MESSAGE.seal(new Forwarded(sequencer.term(), request));
-        byte[] message = peers.call(sequencer.address(), table.name(), sealed);
-        return Envelope.MESSAGE.open("the reply of " + sequencer.address(), message, Reply.class);
+        boolean plainly = sequencer.equals(ofEarlierRelease);
+        byte[] sealed = Envelope.MESSAGE.seal(new Forwarded(sequencer.term(), plainly ? request.plain() : request));
+        try {
+            byte[] message = peers.call(sequencer.address(), table.name(), sealed);
+            return Envelope.MESSAGE.open("the reply of " + sequencer.address(), message, Reply.class);
+        } catch (UnreadableRequestException e) {
+            if (plainly) {
+                throw e;
+            }
+            ofEarlierRelease = sequencer;
+            return call(sequencer, request);
+        }
     }
 
     /** A request is passed on once only, so that no copy of it outlives its sender's takeover. */

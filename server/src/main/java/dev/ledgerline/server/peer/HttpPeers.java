@@ -6,6 +6,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.table.PeerUnreachableException;
 import dev.ledgerline.core.table.Peers;
+import dev.ledgerline.core.table.UnreadableRequestException;
 import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.security.Tokens;
 import java.io.EOFException;
@@ -188,7 +189,8 @@ public final class HttpPeers implements Peers, AutoCloseable {
             case 401, 403 ->
                 LedgerlineException.busy(story + " All coordinators must accept each other's first admin token.");
             case 413 -> LedgerlineException.tooLarge(story);
-            case 400, 503 -> LedgerlineException.busy(story);
+            case 400 -> new UnreadableRequestException(story);
+            case 503 -> LedgerlineException.busy(story);
             default -> new LedgerlineException(ErrorCode.OUTCOME_UNKNOWN, story);
         };
     }

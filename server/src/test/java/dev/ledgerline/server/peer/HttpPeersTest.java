@@ -8,6 +8,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sequencing;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.table.PeerUnreachableException;
+import dev.ledgerline.core.table.UnreadableRequestException;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.HttpListener;
@@ -106,6 +107,14 @@ class HttpPeersTest {
             assertThat(peers.call(address, "t", MESSAGE)).isEqualTo(MESSAGE);
         }
         assertThat(alive.join()).isTrue();
+    }
+
+    @Test
+    void aPeerThatCannotDecodeARequestSaysSo() {
+        String address = serve(Exchange::sendNoContent, call -> {
+            throw LedgerlineException.badRequest("What?");
+        });
+        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE)).isInstanceOf(UnreadableRequestException.class);
     }
 
     private static void refuse(Exchange exchange) {
