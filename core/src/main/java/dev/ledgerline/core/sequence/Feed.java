@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Feed {
     /** Well below what a message between coordinators may hold. */
-    private static final long MAX_RECENT_BYTES = 0;
+    private static final long MAX_RECENT_BYTES = 2 << 20;
 
     /** A read that waited for the question before its own would wait for up to four writes instead of two. */
     private static final int QUESTIONS_AT_ONCE = 3;
