@@ -2,12 +2,16 @@ package dev.ledgerline.client;
 
 import static dev.ledgerline.client.FakeCoordinator.never;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.client.FakeCoordinator.Received;
 import dev.ledgerline.client.FakeCoordinator.Script;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -61,6 +65,27 @@ class FailoverTest extends Fakes {
         IntStream.range(0, 50).forEach(i -> table.commit(ONE_FILE));
 
         assertThat(sequencer.received).hasSize(1);
+    }
+
+    @Test
+    void aReplyThatHasArrivedOutlivesItsCoordinatorAndOneThatHasNotFails() throws Exception {
+        String lines =
+                "{\"add\":{\"path\":\"a\",\"size\":1}}\n".repeat(1000) + "{\"end\":{\"version\":1,\"files\":1000}}\n";
+        String whole = FakeCoordinator.plan(1, lines);
+        for (String sent : List.of(whole, whole.substring(0, whole.length() - 100))) {
+            FakeCoordinator[] both = {answering(sent), answering(sent)};
+            try (InputStream plan = table(both).planBytes(PlanRequest.where(null), PlanFormat.JSON_LINES)) {
+                int home = both[0].received.isEmpty() ? 1 : 0;
+                both[home].frozen = true;
+                both[1 - home].pinged.await();
+
+                if (sent.equals(whole)) {
+                    assertThat(plan.readAllBytes()).hasSize(lines.length());
+                } else {
+                    assertThatThrownBy(plan::readAllBytes).isInstanceOf(IOException.class);
+                }
+            }
+        }
     }
 
     @Test

@@ -19,6 +19,7 @@ final class Attempt {
     private final AtomicBoolean finished = new AtomicBoolean();
     private volatile @Nullable String abortReason;
     private volatile boolean mayHaveArrived;
+    private volatile boolean waiting = true;
 
     /** A probe has no {@code race}. */
     Attempt(Endpoint endpoint, Request request, @Nullable Race race) {
@@ -38,6 +39,7 @@ final class Attempt {
             }
             Response reply = new Response(this, connection.exchange(message()));
             endpoint.heard(Sequencing.parse(reply.header(Sequencing.HEADER)));
+            waiting = false;
             return reply;
         } catch (IOException e) {
             String reason = abortReason;
@@ -70,6 +72,16 @@ final class Attempt {
             throw e;
         }
         mayHaveArrived = true;
+    }
+
+    /** Notes whether a thread is reading the reply's body. */
+    void setWaiting(boolean waiting) {
+        this.waiting = waiting;
+    }
+
+    /** False while the caller has the reply and is not reading it. */
+    boolean isWaiting() {
+        return waiting;
     }
 
     void abort(String reason) {

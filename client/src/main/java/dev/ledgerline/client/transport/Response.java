@@ -73,15 +73,18 @@ public final class Response implements AutoCloseable {
 
         @Override
         public int read() throws IOException {
-            return drained ? -1 : noteEnd(in.read());
+            byte[] one = new byte[1];
+            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
         }
 
         @Override
         public int read(byte[] into, int at, int length) throws IOException {
-            return drained ? -1 : noteEnd(in.read(into, at, length));
-        }
-
-        private int noteEnd(int result) {
+            if (drained) {
+                return -1;
+            }
+            attempt.setWaiting(true);
+            int result = in.read(into, at, length);
+            attempt.setWaiting(false);
             drained = result < 0;
             return result;
         }

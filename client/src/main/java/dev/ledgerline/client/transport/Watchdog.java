@@ -203,7 +203,10 @@ final class Watchdog implements AutoCloseable {
         if (now - endpoint.lastHeardNanos() > patienceWith(endpoint)) {
             markDown(endpoint);
             endpoint.closeIdle();
-            endpoint.inFlight().forEach(attempt -> attempt.abort("it stopped answering"));
+            // The rest of a reply that nobody is waiting for may have arrived. If not, a later probe ends it.
+            endpoint.inFlight().stream()
+                    .filter(Attempt::isWaiting)
+                    .forEach(attempt -> attempt.abort("it stopped answering"));
         }
     }
 
