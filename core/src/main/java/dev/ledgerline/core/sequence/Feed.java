@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the end of a remote log by asking its sequencer, and answers that question for others. Whenever it gets no
- * answer in about the time that a probe takes, the store is probed instead. Thread-safe.
+ * answer in several times the usual wait, the store is probed instead. Thread-safe.
  */
 public final class Feed {
     /** Well below what a message between coordinators may hold. */
@@ -36,6 +36,8 @@ public final class Feed {
     private static final Duration LEAST_PATIENCE = Duration.ofMillis(30);
     /** The proof takes up to two writes, and a write is slower than a read. */
     private static final int PATIENCE_IN_ROUND_TRIPS = 6;
+    /** The slowest sound answers take about twice the mean, and giving up costs a probe on top of the wait. */
+    private static final int PATIENCE_IN_ANSWERS = 4;
 
     private static final Duration MOST_PATIENCE = Duration.ofMillis(500);
 
@@ -49,8 +51,11 @@ public final class Feed {
     /** Gets a permit when the latest question has been dealt with. */
     private final AtomicReference<Semaphore> latest = new AtomicReference<>(new Semaphore(1));
 
-    /** The sequencer that last gave no answer in time. Reads do not wait for it again until a {@link #retry} succeeds. */
+    /** The sequencer that last gave no answer in time. Reads do not wait for it again until it has given one. */
     private volatile Entry.@Nullable Fence missed;
+
+    /** A running mean, which only patience rests on. */
+    private volatile long answerNanos;
 
     /** Reaches {@link #answer} in another process. */
     public interface Line {
@@ -91,7 +96,7 @@ public final class Feed {
         }
         RecentSlots recent = table.sequencer().recent();
         recent.keepAtMost(Math.min(MAX_RECENT_BYTES, spareBytes.getAsLong()));
-        OptionalLong last = table.sequencer().lastSlot(patience());
+        OptionalLong last = table.sequencer().lastSlot(MOST_PATIENCE);
         if (last.isEmpty()) {
             return new byte[0];
         }
@@ -102,10 +107,8 @@ public final class Feed {
     /** For background work: asks a sequencer that reads have given up on. */
     public void retry() {
         TableState known = head.peek();
-        if (known.sequencer() != null
-                && !isWorthAsking(known)
-                && (head.leads(known) ? table.sequencer().lastSlot(patience()) : ask(known)).isPresent()) {
-            missed = null;
+        if (known.sequencer() != null && !isWorthAsking(known)) {
+            find(known, MOST_PATIENCE);
         }
     }
 
@@ -114,7 +117,7 @@ public final class Feed {
         if (!table.storage().store().isRemote() || !isWorthAsking(known)) {
             return OptionalLong.empty();
         } else if (head.leads(known)) {
-            return noted(known, table.sequencer().lastSlot(patience()));
+            return find(known, patience());
         }
         Reader reader = new Reader();
         // The group that is next in turn is free, or else has the oldest question.
@@ -132,13 +135,13 @@ public final class Feed {
         List<Reader> waiting = readers.takeAll();
         readers.serve(waiting, Head::failedToRead, () -> {
             TableState known = head.peek();
-            OptionalLong last = isWorthAsking(known) ? noted(known, ask(known)) : OptionalLong.empty();
+            OptionalLong last = isWorthAsking(known) ? find(known, patience()) : OptionalLong.empty();
             waiting.forEach(reader -> reader.last = last);
         });
     }
 
     /** Answers are applied in the order of their questions, so that each slot is sent and applied about once. */
-    private OptionalLong ask(TableState known) {
+    private OptionalLong ask(TableState known, Duration patience) {
         Entry.Fence sequencer = Objects.requireNonNull(known.sequencer());
         Semaphore done = new Semaphore(0);
         try {
@@ -146,7 +149,7 @@ public final class Feed {
             boolean alone = earlier.tryAcquire();
             Question question =
                     new Question(sequencer.term(), head.peek().slot(), alone ? Integer.MAX_VALUE : SLOTS_AFTER_ANOTHER);
-            byte[] answer = line.ask(sequencer.address(), question, patience());
+            byte[] answer = line.ask(sequencer.address(), question, patience);
             if (!alone && answer.length > 0) {
                 platform.acquire(earlier, MOST_PATIENCE);
             }
@@ -192,18 +195,24 @@ public final class Feed {
     }
 
     private Duration patience() {
-        return Collections.min(List.of(
-                MOST_PATIENCE, LEAST_PATIENCE.plus(table.log().roundTrip().multipliedBy(PATIENCE_IN_ROUND_TRIPS))));
+        long nanos = Math.max(
+                PATIENCE_IN_ROUND_TRIPS * table.log().roundTrip().toNanos(), PATIENCE_IN_ANSWERS * answerNanos);
+        return Collections.min(List.of(MOST_PATIENCE, LEAST_PATIENCE.plusNanos(nanos)));
     }
 
     private boolean isWorthAsking(TableState known) {
         return known.sequencer() != null && !known.sequencer().equals(missed);
     }
 
-    private OptionalLong noted(TableState known, OptionalLong last) {
-        if (last.isEmpty()) {
-            missed = known.sequencer();
+    private OptionalLong find(TableState known, Duration patience) {
+        long startNanos = platform.nanoTime();
+        OptionalLong last = head.leads(known) ? table.sequencer().lastSlot(patience) : ask(known, patience);
+        if (last.isPresent()) {
+            long tookNanos = Math.min(platform.nanoTime() - startNanos, MOST_PATIENCE.toNanos());
+            long meanNanos = answerNanos;
+            answerNanos = meanNanos + (tookNanos - meanNanos) / 8;
         }
+        missed = last.isPresent() ? null : known.sequencer();
         return last;
     }
 }

@@ -110,6 +110,7 @@ final class Cluster implements AutoCloseable {
         final Ledger ledger;
         Link link = Delivery::arrive;
         Link feedLink = Delivery::arrive;
+        Duration lastPatience = Duration.ZERO;
         boolean hearsPings = true;
         boolean isMendedJustInTime;
         boolean meetsEarlierRelease;
@@ -203,6 +204,7 @@ final class Cluster implements AutoCloseable {
 
         @Override
         public byte[] slotsAfter(String peer, String table, Feed.Question question, Duration patience) {
+            lastPatience = patience;
             return feedLink.carry(() -> at(peer).slotsAfter(table, question));
         }
 

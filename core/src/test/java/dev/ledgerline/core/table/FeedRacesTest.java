@@ -114,6 +114,20 @@ class FeedRacesTest {
     }
 
     @Test
+    void patienceGrowsWithTheTimeThatAnswersTake() {
+        Duration slow = Duration.ofMillis(80);
+        assertThat(follower.lastPatience).isLessThan(slow);
+        follower.feedLink = delivery -> {
+            cluster.clock.advance(slow);
+            return delivery.arrive();
+        };
+        for (int i = 0; i < 30; i++) {
+            follower.version();
+        }
+        assertThat(follower.lastPatience).isGreaterThan(slow.multipliedBy(3));
+    }
+
+    @Test
     void anAnswerThatIsDamagedOrCutShortIsPassedOver() {
         for (int cut : new int[] {0, 1, 9}) {
             follower.feedLink = Cluster.Delivery::arrive;
