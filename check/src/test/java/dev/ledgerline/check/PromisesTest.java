@@ -29,4 +29,21 @@ class PromisesTest {
                 .allSatisfy(promise ->
                         assertThat(verdict.checks(promise)).as("%s", promise).isPositive());
     }
+
+    @Test
+    void noPromiseIsBrokenWhileThisReleaseIsUpgradedToItself(@TempDir Path directory) throws Exception {
+        Verdict verdict = CommandLine.populateCommand(
+                        new LocalCommand(),
+                        "--launcher=../ledgerline",
+                        "--upgrade-from=../check/../ledgerline",
+                        "--directory=" + directory,
+                        "--seconds=5",
+                        "--writers=20",
+                        "--rate=20",
+                        "--files=1000")
+                .check();
+
+        assertThat(verdict.broken()).as("%s", verdict).isSubsetOf(Promise.OUTAGE);
+        assertThat(verdict.toString()).contains("3 faults");
+    }
 }
