@@ -24,6 +24,15 @@ final class Endpoints {
 
     private static final long IN_USE_NANOS = Duration.ofMinutes(1).toNanos();
 
+    /** Less than a takeover takes. */
+    private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
+
+    // What counts against a coordinator. Each outweighs all below it.
+    private static final int DOWN = 8;
+    private static final int TRIED = 4;
+    private static final int SPARED = 2;
+    private static final int SLOW = 1;
+
     private final List<Endpoint> all;
     private final LongSupplier clock;
 
@@ -95,7 +104,7 @@ final class Endpoints {
         ToLongFunction<Endpoint> rank = rank(tried);
         Endpoint drawn = least(rank);
         if (rank.applyAsLong(drawn) < rank.applyAsLong(home)) {
-            moveTo(drawn, now);
+            leave(drawn, rank, now);
         } else if (nextHome != null && rank.applyAsLong(nextHome) > rank.applyAsLong(home)) {
             moveTo(home, now);
         } else if (nextHome != null && nextHome.lastHeardNanos() - movesAtNanos >= 0) {
@@ -105,6 +114,19 @@ final class Endpoints {
             movesAtNanos = now;
         }
         return home;
+    }
+
+    /** A home that is only to be spared may have just taken over from a frozen one, which must not be tried blind. */
+    private void leave(Endpoint better, ToLongFunction<Endpoint> rank, long now) {
+        long own = rank.applyAsLong(home);
+        if (own >= TRIED || (own & SPARED) == 0 || now - better.lastHeardNanos() < FRESH_NANOS) {
+            moveTo(better, now);
+        } else if (nextHome == null || rank.applyAsLong(nextHome) >= own) {
+            nextHome = better;
+            movesAtNanos = now;
+        } else if (nextHome.lastHeardNanos() - movesAtNanos >= 0) {
+            moveTo(nextHome, now);
+        }
     }
 
     private void moveTo(Endpoint endpoint, long now) {
@@ -138,10 +160,10 @@ final class Endpoints {
     private ToLongFunction<Endpoint> rank(Set<Endpoint> tried) {
         int alive = (int)
                 all.stream().filter(each -> each.standing() != Standing.DOWN).count();
-        return endpoint -> (endpoint.standing() == Standing.DOWN ? 8 : 0)
-                + (tried.contains(endpoint) ? 4 : 0)
-                + (endpoint.sequencing().deservesSparingAmong(alive) ? 2 : 0)
-                + (endpoint.standing() == Standing.SLOW ? 1 : 0);
+        return endpoint -> (endpoint.standing() == Standing.DOWN ? DOWN : 0)
+                + (tried.contains(endpoint) ? TRIED : 0)
+                + (endpoint.sequencing().deservesSparingAmong(alive) ? SPARED : 0)
+                + (endpoint.standing() == Standing.SLOW ? SLOW : 0);
     }
 
     /** Each of several equals is as likely, so that the neighbour of a bad one does not get a double share. */

@@ -97,6 +97,25 @@ class EndpointsTest {
         assertThat(ask(client, 1, Duration.ofSeconds(10))).containsKey(sequencer);
     }
 
+    @Test
+    void aHomeThatBecomesABusySequencerIsLeftOnlyForOneThatHasAnswered() {
+        Endpoints writer = client(EIGHT);
+        Endpoint successor = writer.next(Set.of());
+        nanos.addAndGet(Duration.ofSeconds(5).toNanos());
+        successor.heard(new Sequencing(500, 500));
+        assertThat(ask(writer, 3, Duration.ofSeconds(1))).containsOnlyKeys(successor);
+
+        writer.inUse().stream()
+                .filter(pinged -> !pinged.equals(successor))
+                .forEach(pinged -> pinged.avoid(Standing.DOWN, Duration.ofMinutes(1)));
+        assertThat(ask(writer, 1, Duration.ofSeconds(1))).containsOnlyKeys(successor);
+
+        writer.inUse().stream()
+                .filter(pinged -> !pinged.equals(successor))
+                .forEach(pinged -> pinged.heard(Sequencing.NONE));
+        assertThat(ask(writer, 3, Duration.ofSeconds(1))).hasSize(1).doesNotContainKey(successor);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "500/500, 8, true",
