@@ -49,7 +49,7 @@ final class KeptCopies {
         if (!KeptCopy.canDescribe(spans)) {
             return true;
         }
-        KeptCopy copy = new KeptCopy(disk.newCacheFile(LocalFolder.PATHS, owner), spans);
+        KeptCopy copy = new KeptCopy(disk.newCacheFile(LocalFolder.PATHS, owner), spans, disk.slowReads());
         boolean kept = false;
         try {
             kept = disk.canHold(copy.bytes())

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.core.store.CacheFile;
 import dev.ledgerline.core.store.LocalDisk;
+import dev.ledgerline.core.store.SlowReads;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Store.Span;
 import java.nio.ByteBuffer;
@@ -24,12 +25,14 @@ final class KeptCopy implements Store.Copy {
     private static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     private final CacheFile file;
+    private final SlowReads slowReads;
     private final int[] offsets;
 
     /** Where each span begins in the file, and then where the last one ends. */
     private final int[] positions;
 
-    KeptCopy(CacheFile file, List<Span> spans) {
+    KeptCopy(CacheFile file, List<Span> spans, SlowReads slowReads) {
+        this.slowReads = slowReads;
         this.file = file;
         this.offsets = spans.stream().mapToInt(span -> (int) span.offset()).toArray();
         this.positions = new int[offsets.length + 1];
@@ -46,14 +49,14 @@ final class KeptCopy implements Store.Copy {
     /** Null if there is none. One that is cut short or has a damaged table is deleted. */
     static @Nullable KeptCopy find(LocalDisk disk, String location) {
         CacheFile file = disk.findCacheFile(keyOf(location));
-        KeptCopy copy = file == null ? null : open(file, location);
+        KeptCopy copy = file == null ? null : open(file, location, disk.slowReads());
         if (file != null && copy == null) {
             file.delete();
         }
         return copy;
     }
 
-    private static @Nullable KeptCopy open(CacheFile file, String location) {
+    private static @Nullable KeptCopy open(CacheFile file, String location, SlowReads slowReads) {
         ByteBuffer trailer = tail(file, TRAILER_BYTES);
         int count = trailer == null ? -1 : trailer.getInt();
         ByteBuffer table = count < 0 || count > MOST_SPANS ? null : tail(file, count * SPAN_BYTES + TRAILER_BYTES);
@@ -62,7 +65,7 @@ final class KeptCopy implements Store.Copy {
         }
         Span[] spans = new Span[count];
         Arrays.setAll(spans, i -> new Span(table.getInt(), table.getInt()));
-        KeptCopy copy = new KeptCopy(file, List.of(spans));
+        KeptCopy copy = new KeptCopy(file, List.of(spans), slowReads);
         boolean intact = copy.table(location).equals(table.rewind()) && copy.bytes() + table.limit() == file.size();
         return intact ? copy : null;
     }
@@ -122,6 +125,12 @@ final class KeptCopy implements Store.Copy {
     @Override
     public boolean read(long offset, byte[] into, int at, int length) {
         long position = positionOf(offset, length);
-        return position >= 0 && file.read(position, into, at, length);
+        if (position < 0) {
+            return false;
+        }
+        long start = System.nanoTime();
+        boolean whole = file.read(position, into, at, length);
+        slowReads.note(length, System.nanoTime() - start);
+        return whole;
     }
 }

@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
 import dev.ledgerline.core.run.Kind;
+import dev.ledgerline.core.run.PageIn;
 import dev.ledgerline.core.run.Prefetch;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
@@ -202,6 +203,26 @@ class FetchedEntriesTest {
 
             assertThat(bucket.relay.requests()).hasSize(1);
             assertThat(bucket.resources.disk().cacheBytes()).isLessThan(ref.bytes() / 4);
+        }
+    }
+
+    @Test
+    void pagingInReadsOnlyWhatHasACopy() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(1 << 30)) {
+            RunRef copied = write(new Runs(bucket.direct, bucket.resources));
+            RunRef other = write(new Runs(bucket.direct, bucket.resources), 100);
+            Runs runs = new Runs(bucket.store, bucket.resources);
+            runs.fetchEntries(copied);
+            int requests = bucket.relay.requests().size();
+            int[] rows = {0, 1, 31, 32, 4095, 4096, 65_535, 65_536, ROWS - 1};
+
+            PageIn pages = new PageIn();
+            pages.addRows(runs.open(copied), RoaringBitmap.bitmapOf(rows));
+            pages.addRows(runs.open(other), RoaringBitmap.bitmapOf(7));
+            pages.await(bucket.resources.disk().slowReads());
+
+            assertReads(runs.open(copied), rows);
+            assertThat(bucket.relay.requests()).hasSize(requests);
         }
     }
 

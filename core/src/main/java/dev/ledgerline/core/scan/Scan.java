@@ -1,7 +1,9 @@
 package dev.ledgerline.core.scan;
 
 import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.run.PageIn;
 import dev.ledgerline.core.run.Staging;
+import dev.ledgerline.core.store.SlowReads;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ public final class Scan implements AutoCloseable {
     private record Chunk(PlanFormat.Encoder encoder, int files, FutureTask<ByteBuffer> bytes) {}
 
     private final Cores cores;
+    private final SlowReads slowReads;
     private final Pruner pruner;
     private final PlanFormat format;
     private final ChunkPolicy policy;
@@ -36,6 +39,7 @@ public final class Scan implements AutoCloseable {
 
     Scan(Workshop workshop, Pruner pruner, PlanFormat format) {
         this.cores = workshop.resources.cores();
+        this.slowReads = workshop.resources.disk().slowReads();
         this.pruner = pruner;
         this.format = format;
         this.staging = new Staging(workshop.resources.disk());
@@ -75,8 +79,18 @@ public final class Scan implements AutoCloseable {
         if (pruner.filesFound() == 0) {
             offer(format.header());
         }
+        List<Selection> found = new ArrayList<>();
         while ((isDrained() || pruner.isSmall()) && !pruner.isDone()) {
-            pruner.nextWave().forEach(found -> backlog.add(staged(found.selection())));
+            for (Pruner.Found some : pruner.nextWave()) {
+                found.add(some.selection());
+                backlog.add(staged(some.selection()));
+            }
+        }
+        if (pruner.isSmall() && slowReads.areCommon()) {
+            // On this thread, since a core that waited for the disk would hold up other plans too.
+            PageIn pages = new PageIn();
+            found.forEach(files -> pages.addRows(files.run(), files.rows()));
+            pages.await(slowReads);
         }
         pruner.setMayPostpone(false);
         if (!isDrained()) {

@@ -27,7 +27,8 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
             return saved;
         }
 
-        RoaringBitmap load(Storage storage) {
+        /** Through the cache. Nobody may change it. */
+        public RoaringBitmap load(Storage storage) {
             return storage.resources().cache().get(this, () -> read(storage), RoaringBitmap::getLongSizeInBytes);
         }
 

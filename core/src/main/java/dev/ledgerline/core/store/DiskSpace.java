@@ -40,6 +40,8 @@ final class DiskSpace {
     /** A full disk gets back this part of the caches. */
     private static final int FREED_SHARE = 8;
 
+    final SlowReads slowReads = new SlowReads();
+
     private final Path directory;
     private final long capBytes;
     private final Map<LocalFolder, FileStore> devices;

@@ -134,6 +134,10 @@ public final class LocalDisk implements AutoCloseable {
         return space.find(key);
     }
 
+    public SlowReads slowReads() {
+        return space.slowReads;
+    }
+
     public long capBytes() {
         return space.capBytes();
     }

@@ -4,6 +4,7 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.DeadRows;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,7 @@ final class Warmer {
 
     // The small lane's own.
     private List<RunRef> held = List.of();
+    private Set<DeadRows.Saved> loaded = Set.of();
     private long nextLookNanos;
 
     Warmer(TableLog table, Planner planner, Router router, Peers peers) {
@@ -67,6 +70,7 @@ final class Warmer {
         List<RunRef> runs = storedRuns(state);
         if (lane == Lane.SMALL) {
             takeStock(runs);
+            loadDeadRows(state);
             firstSlot = state.exists() ? Math.min(firstSlot, state.slot()) : firstSlot;
         }
         boolean worked = (lane == Lane.SMALL ? smallPreviews : largePreviews).runDue(state);
@@ -122,6 +126,23 @@ final class Warmer {
         if (storage.store().isRemote() && storage.platform().nanoTime() - nextLookNanos >= 0) {
             tried.clear();
             nextLookNanos = storage.platform().nanoTime() + LOOK_AGAIN_EVERY.toNanos();
+        }
+    }
+
+    /** Each plan that came before the first had read a new bitmap would ask the store for it too. */
+    private void loadDeadRows(TableState state) {
+        Set<DeadRows.Saved> before = loaded;
+        loaded = state.files().runs().stream()
+                .flatMap(run -> Stream.ofNullable(run.dead().saved()))
+                .collect(Collectors.toSet());
+        for (DeadRows.Saved saved : loaded) {
+            try {
+                if (storage.store().isRemote() && !before.contains(saved)) {
+                    saved.load(storage);
+                }
+            } catch (CorruptException e) {
+                LOG.debug("Not loading ahead: {}", e.detail());
+            }
         }
     }
 

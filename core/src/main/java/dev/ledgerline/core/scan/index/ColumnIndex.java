@@ -13,12 +13,15 @@ public final class ColumnIndex {
     final Stem stem;
     final int seal;
     final Page root;
+    /** A small index has too few pages for this to save much. */
+    final @Nullable RepeatedPages repeated;
 
     private ColumnIndex(IndexKey key, Stem stem, CacheFile file) {
         this.key = key;
         this.file = file;
         this.stem = stem;
         this.seal = sealOf(key);
+        this.repeated = file.size() > 64L * RepeatedPages.MOST_BYTES ? new RepeatedPages() : null;
         this.root = new Page(key.streams().newIntervals());
     }
 
@@ -53,6 +56,10 @@ public final class ColumnIndex {
     }
 
     long retainedBytes() {
-        return 128 + stem.length() + root.targets.length * (long) Long.BYTES + root.intervals.retainedBytes();
+        return 128
+                + (repeated == null ? 0 : RepeatedPages.MOST_BYTES)
+                + stem.length()
+                + root.targets.length * (long) Long.BYTES
+                + root.intervals.retainedBytes();
     }
 }

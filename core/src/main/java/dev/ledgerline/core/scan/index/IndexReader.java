@@ -58,7 +58,7 @@ public final class IndexReader {
         for (int i = 0, fetched = 0; i < leaves.count(); i++) {
             if (i == fetched) {
                 fetched = endOfNeighbours(leaves, i);
-                if (!fetch(index, leaves.addresses[i], leaves.addresses[fetched - 1])) {
+                if (!fetch(index, true, leaves.addresses[i], leaves.addresses[fetched - 1])) {
                     return null;
                 }
             }
@@ -113,16 +113,25 @@ public final class IndexReader {
     }
 
     boolean readPage(ColumnIndex index, long address, Page into) {
-        return fetch(index, address, address) && discardUnless(into.readFrom(buffer, 0, address, index.seal), index);
+        return fetch(index, false, address, address)
+                && discardUnless(into.readFrom(buffer, 0, address, index.seal), index);
     }
 
-    private boolean fetch(ColumnIndex index, long firstAddress, long lastAddress) {
+    private boolean fetch(ColumnIndex index, boolean isLeaf, long firstAddress, long lastAddress) {
         bufferStart = Page.offsetOf(firstAddress);
         int length = (int) (endOf(lastAddress) - bufferStart);
         if (buffer.capacity() < length + PackedLongs.SLACK_BYTES) {
             buffer = ByteBuffer.allocate(2 * length + PackedLongs.SLACK_BYTES);
         }
-        return discardUnless(index.file.read(bufferStart, buffer.array(), 0, length), index);
+        RepeatedPages repeated = index.repeated;
+        if (repeated != null && repeated.read(isLeaf, bufferStart, buffer.array(), length)) {
+            return true;
+        }
+        boolean whole = index.file.read(bufferStart, buffer.array(), 0, length);
+        if (repeated != null && whole) {
+            repeated.noteRead(isLeaf, bufferStart, buffer.array(), length);
+        }
+        return discardUnless(whole, index);
     }
 
     private static boolean discardUnless(boolean sound, ColumnIndex index) {
