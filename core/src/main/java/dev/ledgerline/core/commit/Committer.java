@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns requests into versions, in the process that sequences. Thread-safe. */
 public final class Committer {
-    private static final int QUICK_VERSIONS = 16;
+    /** About what arrives on a busy table while a commit waits for its turn. */
+    private static final int QUICK_VERSIONS = 128;
+
+    /** A large commit may take a little longer in its turn, since each new run costs it more. */
+    private static final int PATHS_PER_QUICK_PROBE = 8;
+
     private static final int MAX_APPS = 10_000;
 
     private final TableLog table;
@@ -109,7 +114,8 @@ public final class Committer {
         @Override
         public boolean isPreparedFor(TableState draft) {
             boolean quick = !checkpointer.isBehind(draft)
-                    && resolution.probesLeft(draft.files()) <= QUICK_PROBES
+                    && resolution.probesLeft(draft.files())
+                            <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
                     && singleUse.versionsBehind(draft) <= QUICK_VERSIONS
                     && (readCheck == null || readCheck.versionsBehind(draft) <= QUICK_VERSIONS);
             return quick || !isOurTable(draft) || key.findIn(draft.layout()) != null;

@@ -7,6 +7,7 @@ import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Resolution;
 import dev.ledgerline.core.snapshot.Snapshot;
@@ -14,8 +15,12 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -91,9 +96,12 @@ public final class ReadCheck {
         if (checkedVersion < state.oldestVersion()) {
             throw Versions.expired("The version that was read, " + readVersion + ",", state);
         }
+        Set<Planned> intact = planned.stream()
+                .filter(files -> isIntact(files, state.files()))
+                .collect(Collectors.toCollection(() -> Collections.newSetFromMap(new IdentityHashMap<>())));
         table.versions().forEach(state, checkedVersion, state.version(), commit -> {
             if (conflict == null) {
-                conflict = examine(commit);
+                conflict = examine(commit, intact);
             }
             checkedVersion = commit.version();
         });
@@ -127,10 +135,24 @@ public final class ReadCheck {
         }
     }
 
+    /** Dead rows never come back, so no commit before {@code later} can have ended files that are still live there. */
+    private boolean isIntact(Planned files, Snapshot later) {
+        LiveRun run = later.find(files.run.id());
+        if (run == null) {
+            return false;
+        }
+        RoaringBitmap live = files.rows.clone();
+        run.dead().mask(storage).removeFrom(live);
+        return live.getCardinality() == files.rows.getCardinality();
+    }
+
     /** Returns why {@code commit} conflicts, or null. Changes nothing until every look-up has succeeded. */
-    private @Nullable String examine(Entry.Commit commit) {
+    private @Nullable String examine(Entry.Commit commit, Set<Planned> intact) {
         Change change = commit.change();
-        List<RoaringBitmap> ended = commit.killed().isEmpty() ? List.of() : plannedAmong(change);
+        List<Planned> atRisk = commit.killed().isEmpty()
+                ? List.of()
+                : planned.stream().filter(files -> !intact.contains(files)).toList();
+        List<RoaringBitmap> ended = atRisk.isEmpty() ? List.of() : endedAmong(atRisk, change);
         boolean endsPlanned = ended.stream().anyMatch(rows -> !rows.isEmpty());
         if (change.dataChange()) {
             if (endsPlanned) {
@@ -143,20 +165,20 @@ public final class ReadCheck {
         // Rows that were added since the read were judged when they came, and moving them changes nothing.
         if (endsPlanned) {
             for (int i = 0; i < ended.size(); i++) {
-                planned.get(i).rows.andNot(ended.get(i));
-                planned.get(i).moved.or(ended.get(i));
+                atRisk.get(i).rows.andNot(ended.get(i));
+                atRisk.get(i).moved.or(ended.get(i));
             }
             change.adds().forEach(run -> plan(run, RoaringBitmap.bitmapOfRange(0, run.rows())));
         }
         return null;
     }
 
-    private List<RoaringBitmap> plannedAmong(Change change) {
+    private List<RoaringBitmap> endedAmong(List<Planned> some, Change change) {
         Resolution paths = new Resolution(storage, change);
-        List<RunRef> runs = planned.stream().map(Planned::run).toList();
+        List<RunRef> runs = some.stream().map(Planned::run).toList();
         paths.adds().search(runs);
         paths.removes().search(runs);
-        return planned.stream()
+        return some.stream()
                 .map(files -> RoaringBitmap.and(
                         files.rows,
                         RoaringBitmap.or(

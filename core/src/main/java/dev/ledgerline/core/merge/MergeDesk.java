@@ -114,7 +114,7 @@ public final class MergeDesk {
         });
     }
 
-    /** @param findings of a coordinator that has also made sure that the results share no path */
+    /** Findings come from a coordinator that has also made sure that the results share no path. */
     public long commit(RunId id, @Nullable Findings findings) {
         TableState state = table.current();
         Optional<Entry.MergeOpened> open = state.merge(id);
@@ -212,6 +212,8 @@ public final class MergeDesk {
                 Change change = objects.results(merge.tasks(), state.version());
                 if (findings == null) {
                     objects.requireDistinctPaths(change);
+                } else {
+                    objects.fetch(change.adds());
                 }
                 MergeRequest request = objects.plan().request();
                 CommitOptions options = CommitOptions.NONE

@@ -102,12 +102,16 @@ public final class MergeObjects {
 
     /** Refuses {@code results} as a bad request if two of them name one path. */
     public void requireDistinctPaths(Change results) {
+        fetch(results.runs().toList());
+        Handles.requireDistinctPaths(storage, results, "The merge");
+    }
+
+    /** Hundreds of runs would otherwise be fetched one after another, as a search meets them. */
+    void fetch(List<RunRef> runs) {
         if (storage.store().isRemote()) {
-            List<RunRef> runs = results.runs().toList();
             storage.resources().cores().forEachBlocking(runs.size(), i -> storage.runs()
                     .fetchEntries(runs.get(i)));
         }
-        Handles.requireDistinctPaths(storage, results, "The merge");
     }
 
     /** At most one run, and no large one inline. */

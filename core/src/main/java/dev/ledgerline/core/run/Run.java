@@ -143,6 +143,16 @@ public final class Run {
                 : cursor.row();
     }
 
+    /** Whether the run's paths all lie below those of {@code other}. */
+    public boolean precedes(Run other) {
+        KeyZones own = keyZones();
+        return own.paths().compare(own.zones(), other.keyZones().paths(), 0) < 0;
+    }
+
+    private KeyZones keyZones() {
+        return hasManifest() ? manifest().keys() : part(0).segments();
+    }
+
     /** Reports each key that the run holds, dead or not. */
     public void find(KeyBatch keys, Hits hits) {
         KeyFinder finder = new KeyFinder(this, keys, hits);

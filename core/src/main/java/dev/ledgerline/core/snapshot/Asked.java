@@ -24,6 +24,11 @@ final class Asked {
         earlier.addAll(runs);
     }
 
+    boolean contains(RunId run) {
+        setAside(0);
+        return earlier.contains(run);
+    }
+
     /** Those of {@code runs} that have not been added. */
     List<RunRef> notAmong(List<RunRef> runs) {
         int shared = sharedStart(runs);

@@ -67,10 +67,16 @@ public final class PathSet {
 
     /** The live rows that hold one of these paths. */
     public List<Rows> liveRowsIn(Snapshot snapshot) {
-        if (size == 0) {
-            return List.of();
+        List<Rows> known = knownLiveRowsIn(snapshot);
+        // A path is live in one run at most.
+        if (Rows.count(known) == size) {
+            return known;
         }
         search(snapshot.refs());
+        return knownLiveRowsIn(snapshot);
+    }
+
+    private List<Rows> knownLiveRowsIn(Snapshot snapshot) {
         List<Rows> live = new ArrayList<>();
         for (Map.Entry<RunId, RoaringBitmap> hit : found.entrySet()) {
             LiveRun run = snapshot.find(hit.getKey());
@@ -93,8 +99,16 @@ public final class PathSet {
 
     /** About how many keys are still to be probed before {@link #liveRowsIn} can answer. */
     public long probesLeft(Snapshot snapshot) {
-        List<RunRef> targets = unasked(snapshot.refs());
+        List<RunRef> targets = seemsAllFoundIn(snapshot) ? List.of() : unasked(snapshot.refs());
         return isCheaperFrom(targets) ? probesFrom(targets) : size * targets.size();
+    }
+
+    /** Reads nothing, so it cannot tell which rows are dead. */
+    private boolean seemsAllFoundIn(Snapshot snapshot) {
+        return size
+                <= Rows.count(rowsFound().stream()
+                        .filter(some -> snapshot.holds(some.run()))
+                        .toList());
     }
 
     /** The rows found so far, dead ones included. The caller must not change them. */
@@ -120,16 +134,36 @@ public final class PathSet {
         List<RunRef> unasked = unasked(targets);
         if (size <= FEW_KEYS) {
             unasked.forEach(this::searchFewKeys);
-        } else if (isCheaperFrom(unasked)) {
-            unasked.forEach(target -> remember(target, searchFromTarget(target)));
         } else {
-            searchInBatches(unasked.stream().map(storage.runs()::open).toList());
+            searchManyKeys(unasked.stream().filter(this::mayOverlap).toList());
         }
         asked.add(targets);
     }
 
     private List<RunRef> unasked(List<RunRef> targets) {
-        return size == 0 ? List.of() : asked.notAmong(targets);
+        List<RunRef> rest = size == 0 ? List.of() : asked.notAmong(targets);
+        return size <= FEW_KEYS
+                ? rest
+                : rest.stream()
+                        .filter(target -> !Lineage.stemsFrom(storage, target.id(), this::isKnownToHoldNone))
+                        .toList();
+    }
+
+    private boolean isKnownToHoldNone(RunId run) {
+        return asked.contains(run) && !found.containsKey(run);
+    }
+
+    private boolean mayOverlap(RunRef target) {
+        Run run = storage.runs().open(target);
+        return sources.stream().anyMatch(source -> !source.run().precedes(run) && !run.precedes(source.run()));
+    }
+
+    private void searchManyKeys(List<RunRef> targets) {
+        if (isCheaperFrom(targets)) {
+            targets.forEach(target -> remember(target, searchFromTarget(target)));
+        } else {
+            searchInBatches(targets.stream().map(storage.runs()::open).toList());
+        }
     }
 
     private void remember(RunRef target, RoaringBitmap rows) {

@@ -35,6 +35,10 @@ public final class Resolution {
         return removes;
     }
 
+    public long paths() {
+        return adds.size() + removes.size();
+    }
+
     public long probesLeft(Snapshot snapshot) {
         return adds.probesLeft(snapshot) + removes.probesLeft(snapshot);
     }

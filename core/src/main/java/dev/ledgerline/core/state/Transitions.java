@@ -9,6 +9,7 @@ import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.Shelf;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.snapshot.Lineage;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Resolution;
 import dev.ledgerline.core.snapshot.Rows;
@@ -171,6 +172,7 @@ public final class Transitions {
         int held = Swap.countHeld(files.runs(), LiveRun::id, entry.inputs());
         if (held == entry.inputs().size()
                 && entry.outputs().stream().flatMap(LiveRun::named).noneMatch(avoided)) {
+            entry.outputs().forEach(output -> Lineage.note(storage, output.ref(), entry.inputs()));
             return state.withLayout(state.layout().withFiles(files.replace(entry.inputs(), entry.outputs())));
         }
         // A root already has the rewrites that its own checkpoint logged a few slots later.

@@ -11,7 +11,8 @@ import java.util.List;
  * @param tasks like {@code reads}, for the pieces of a merge or of a split plan, which are asked for in bursts
  * @param commits small writes. Their threads sleep in the group commit, so there are many
  * @param peers calls from other coordinators. Were they in {@code commits}, two coordinators that pass writes to each
- *     other could fill both lanes and wait for ever
+ *     other could fill both lanes and wait for ever. A sequencer holds each for two writes to the store, so their number limits
+ *     its commits a second
  * @param followers other coordinators' questions for the end of a log, on which their plans wait
  * @param streams large plans
  * @param uploads large bodies of actions
@@ -56,7 +57,7 @@ public record Admission(
                 new Lane("reads", scaled(heapBytes, 16, 8, 64), waiters, SHORT_WAIT).limitingKinds(),
                 new Lane("tasks", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
                 new Lane("commits", writers, waiters, SHORT_WAIT),
-                new Lane("peers", writers, waiters, SHORT_WAIT),
+                new Lane("peers", scaled(heapBytes, 2, 16, 512), waiters, SHORT_WAIT),
                 new Lane("followers", scaled(heapBytes, 20, 4, 64), waiters, SHORT_WAIT),
                 new Lane("streams", scaled(heapBytes, 40, 3, 32), waiters, LONG_WAIT),
                 new Lane("uploads", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
