@@ -21,8 +21,10 @@ public final class SlowReads {
     /** Such a read takes a few microseconds from memory, and over this from any disk. */
     private static final long SLOW_NANOS = 40_000;
 
-    private static final int ALL = 1 << 20;
-    private static final int REMEMBERED_READS = 1024;
+    private static final int ALL = 1 << 30;
+
+    /** Several plans' worth, since each plan ends by reading again, quickly, all that it has paged in. */
+    private static final int REMEMBERED_READS = 1 << 15;
 
     /** From about here, waiting for the slow ones in turn costs more than reading all of them twice. */
     private static final int SLOW_SHARE = ALL / 32;

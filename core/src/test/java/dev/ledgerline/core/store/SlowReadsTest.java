@@ -22,6 +22,17 @@ class SlowReadsTest {
     }
 
     @Test
+    void readingAgainWhatWasPagedInDoesNotHideASlowDisk() {
+        note(1500, 4);
+
+        for (int i = 0; i < 10_000; i++) {
+            reads.note(1500, 2000);
+        }
+
+        assertThat(reads.areCommon()).isTrue();
+    }
+
+    @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void manyReadsAreInFlightAtOnce() {
         Phaser together = new Phaser(16);
@@ -32,7 +43,7 @@ class SlowReadsTest {
     }
 
     private void note(int bytes, int readsPerSlowOne) {
-        for (int i = 0; i < 5000; i++) {
+        for (int i = 0; i < 100_000; i++) {
             reads.note(bytes, i % readsPerSlowOne == 0 ? 150_000 : 2000);
         }
     }
