@@ -1,5 +1,6 @@
 package dev.ledgerline.core.snapshot;
 
+import org.roaringbitmap.ContainerPointer;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.RunId;
@@ -50,9 +51,30 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
         return (saved == null ? 0 : saved.count) + recent.getCardinality();
     }
 
-    /** These rows and {@code rows}, which must have been live. */
+    /**
+     * These rows and {@code rows}, which must have been live. The two share all containers that {@code rows} leave alone:
+     * just after a merge, a copy for each commit would be megabytes.
+     */
     public DeadRows plus(RoaringBitmap rows) {
-        return new DeadRows(saved, RoaringBitmap.or(recent, rows));
+        RoaringBitmap both = new RoaringBitmap();
+        ContainerPointer old = recent.getContainerPointer();
+        for (ContainerPointer fresh = rows.getContainerPointer(); fresh.getContainer() != null; fresh.advance()) {
+            shareBelow(fresh.key(), old, both);
+            if (old.getContainer() != null && old.key() == fresh.key()) {
+                both.append(old.key(), old.getContainer().or(fresh.getContainer()));
+                old.advance();
+            } else {
+                both.append(fresh.key(), fresh.getContainer().clone());
+            }
+        }
+        shareBelow(Integer.MAX_VALUE, old, both);
+        return new DeadRows(saved, both);
+    }
+
+    private static void shareBelow(int key, ContainerPointer from, RoaringBitmap into) {
+        for (; from.getContainer() != null && from.key() < key; from.advance()) {
+            into.append(from.key(), from.getContainer());
+        }
     }
 
     /** The rows that are dead here but were live in {@code earlier}, a state of the same run. */

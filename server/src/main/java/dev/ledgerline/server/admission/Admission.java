@@ -57,7 +57,7 @@ public record Admission(
                 new Lane("reads", scaled(heapBytes, 16, 8, 64), waiters, SHORT_WAIT).limitingKinds(),
                 new Lane("tasks", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
                 new Lane("commits", writers, waiters, SHORT_WAIT),
-                new Lane("peers", scaled(heapBytes, 2, 16, 512), waiters, SHORT_WAIT),
+                new Lane("peers", scaled(heapBytes, 3, 16, 512), waiters, SHORT_WAIT),
                 new Lane("followers", scaled(heapBytes, 20, 4, 64), waiters, SHORT_WAIT),
                 new Lane("streams", scaled(heapBytes, 40, 3, 32), waiters, LONG_WAIT),
                 new Lane("uploads", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
