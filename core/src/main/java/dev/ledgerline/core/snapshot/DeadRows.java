@@ -1,12 +1,12 @@
 package dev.ledgerline.core.snapshot;
 
-import org.roaringbitmap.ContainerPointer;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
