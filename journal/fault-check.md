@@ -262,3 +262,43 @@ takeover. The rule dated from before openings had keys: a repeat now answers wit
 planned. That run's history had been deleted, so the cause of those two is inferred. The same seed was run again with keys
 in the record. It gave one such reply, a repeat 4.0 s after a first attempt that named the same version. An opening is
 now held against what was known before its first attempt, and a test shows that a stale first attempt is still caught.
+
+## The changes for scale
+
+Since 66d9283, followers take the sequencer's word for the end of the log, the sequencer takes theirs for a commit's
+paths, and S3 paths outlive a restart. Each puts trust where the check had not looked. The source of those changes was
+read first, so these additions are not blind.
+
+| Gap | Closed by |
+| --- | --- |
+| With one victim at a time, a follower learns of a takeover almost at once, so a deposed sequencer has nobody to mislead | two coordinators paused, or cut off from the store, together |
+| Clients that wait for a silent coordinator send it few new reads | a read every 50 ms to each, without waiting |
+| Local directories came back old or empty, but never wrong | damage to every file in one |
+| All processes were of one release | `--upgrade-from` |
+
+### Planted faults
+
+| Fault | In the check, on MinIO | In the simulation's 100 seeds |
+| --- | --- | --- |
+| a follower's findings leave out the paths that a commit adds | 9,555 wrong reads of 16,217 | seed 1 |
+| the sequencer answers from memory when its proof fails | **missed** | seed 22 |
+| the sequencer always answers from memory | 2 stale reads of 38,627 | not tried |
+
+The run that missed the second ended before it had paused two coordinators, and a follower had mostly stopped waiting by the
+time that the proof failed. Even the third showed only twice. So for this promise the simulation and `FeedRacesTest` are
+the stronger evidence, and a run with `--partitions` needs 150 s.
+
+The run with the third also gave one `corrupt`, for a slot that was probably the floor. A coordinator tells cleanup from
+damage by looking at the log's end again, so a stale end explains it. That history was not kept, and the cause is inferred.
+
+### Findings
+
+No run without a planted fault gave a wrong or stale answer, or lost or doubled a commit.
+
+1. **An upgraded follower refused every commit while the sequencer was of 66d9283**, which cannot decode findings. Clients
+   got `busy` and moved on, and waited 3.7 s when that sequencer was stopped. Fixed in 69b2d75.
+2. **A command on S3 died as "a defect"** when a deadline passed while it was connecting. Fixed in 1110f61.
+3. **`AdmissionTest` had become weaker.** It no longer used the product's buffer size, or covered all connections.
+
+One suspicion was wrong: that a slow reader of an older version would hold the memory for replays, and so block all others.
+The reply is streamed after that memory is given back. Beside such a reader, another older read took 0.03 s.
