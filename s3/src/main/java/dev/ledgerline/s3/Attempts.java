@@ -5,10 +5,9 @@ import dev.ledgerline.core.store.StoreException;
 import java.io.UncheckedIOException;
 import java.net.SocketException;
 import java.time.Duration;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import org.apache.hc.client5.http.impl.ConnectionShutdownException;
+import java.util.function.LongSupplier;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.AbortedException;
@@ -32,30 +31,36 @@ final class Attempts {
     private final String action;
     private final String location;
     private final long bytes;
+    private final LongSupplier nanoClock;
     private int failures;
     private int timeouts;
     private int deadConnections;
 
     /** @param bytes how much the request is expected to carry, either way */
     Attempts(String action, String location, long bytes) {
+        this(action, location, bytes, System::nanoTime);
+    }
+
+    Attempts(String action, String location, long bytes, LongSupplier nanoClock) {
         this.action = action;
         this.location = location;
         this.bytes = bytes;
+        this.nanoClock = nanoClock;
     }
 
     /** Repeats {@code request}, which must be safe to repeat, until it returns or fails for good. */
     <T> T run(Function<AwsRequestOverrideConfiguration, T> request) {
         while (true) {
             Duration timeout = Duration.ofMillis((FIRST_TIMEOUT_MILLIS + bytes / BYTES_PER_MILLI) << timeouts);
+            long startNanos = nanoClock.getAsLong();
             try {
                 return request.apply(AwsRequestOverrideConfiguration.builder()
                         .apiCallAttemptTimeout(timeout)
                         .build());
-            } catch (SdkException
-                    | UncheckedIOException
-                    | CancellationException
-                    | ConnectionShutdownException failure) {
-                prepareRetry(failure);
+            } catch (LedgerlineException own) {
+                throw own;
+            } catch (RuntimeException failure) {
+                prepareRetry(failure, nanoClock.getAsLong() - startNanos >= timeout.toNanos());
             }
         }
     }
@@ -65,19 +70,22 @@ final class Attempts {
         return failures + deadConnections > 0;
     }
 
-    private void prepareRetry(RuntimeException failure) {
+    private void prepareRetry(RuntimeException failure, boolean isLate) {
         // The SDK wraps what a body's reader throws.
         if (failure.getCause() instanceof LedgerlineException own) {
             throw own;
         }
-        if (isDeadConnection(failure) && deadConnections < S3Clients.MOST_CONNECTIONS) {
+        // At the deadline the SDK aborts its HTTP client, which then throws almost anything if it was waiting for a
+        // pooled connection or connecting. The server's own answer keeps its meaning, however late it comes.
+        boolean timedOut =
+                failure instanceof ApiCallAttemptTimeoutException || (isLate && !(failure instanceof S3Exception));
+        if (!timedOut && !(failure instanceof SdkException || failure instanceof UncheckedIOException)) {
+            throw failure;
+        }
+        if (!timedOut && isDeadConnection(failure) && deadConnections < S3Clients.MOST_CONNECTIONS) {
             deadConnections++;
             return;
         }
-        // The SDK does not translate a deadline that passes while it waits for a pooled connection, or connects.
-        boolean timedOut = failure instanceof ApiCallAttemptTimeoutException
-                || failure instanceof CancellationException
-                || failure instanceof ConnectionShutdownException;
         failures++;
         timeouts += timedOut ? 1 : 0;
         if (!mayPass(failure) || failures == MOST_ATTEMPTS || timeouts == MOST_TIMEOUTS) {
