@@ -23,7 +23,7 @@ public final class Lobby {
         this.capacity = capacity;
     }
 
-    int capacity() {
+    public int capacity() {
         return capacity;
     }
 
