@@ -138,7 +138,8 @@ public final class ReadCheck {
     /** Dead rows never come back, so no commit before {@code later} can have ended files that are still live there. */
     private boolean isIntact(Planned files, Snapshot later) {
         LiveRun run = later.find(files.run.id());
-        if (run == null) {
+        // Nothing keeps an inline run from being committed again once it has been folded.
+        if (run == null || files.run.isInline()) {
             return false;
         }
         RoaringBitmap live = files.rows.clone();

@@ -210,7 +210,8 @@ public final class MergeDesk {
                     return requireCommitted(state, merge.id());
                 }
                 Change change = objects.results(merge.tasks(), state.version());
-                if (findings == null) {
+                Findings usable = findings != null && findings.areFor(change) ? findings : null;
+                if (usable == null) {
                     objects.requireDistinctPaths(change);
                 } else {
                     objects.fetch(change.adds());
@@ -221,7 +222,7 @@ public final class MergeDesk {
                         .withOperation(request.operation())
                         .withAuthor(request.author());
                 return committer.commit(
-                        CommitRequest.ofMerge(state.id(), change, options, merge.id()), readCheck(state), findings);
+                        CommitRequest.ofMerge(state.id(), change, options, merge.id()), readCheck(state), usable);
             });
         }
 

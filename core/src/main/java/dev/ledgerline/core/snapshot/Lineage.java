@@ -15,6 +15,9 @@ public final class Lineage {
 
     private static final int BYTES_PER_INPUT = 48;
 
+    /** A look-up outlasts few compactions, but a run may have been rewritten any number of times. */
+    private static final int MOST_GENERATIONS = 8;
+
     private record Key(RunId output) {}
 
     private Lineage() {}
@@ -27,7 +30,14 @@ public final class Lineage {
 
     /** Whether {@code run} is known to stem only from runs that pass {@code test}. */
     static boolean stemsFrom(Storage storage, RunId run, Predicate<RunId> test) {
-        List<RunId> inputs = storage.resources().cache().glance(new Key(run));
-        return inputs != null && inputs.stream().allMatch(input -> test.test(input) || stemsFrom(storage, input, test));
+        return stemsFrom(storage, run, test, MOST_GENERATIONS);
+    }
+
+    private static boolean stemsFrom(Storage storage, RunId run, Predicate<RunId> test, int generations) {
+        List<RunId> inputs =
+                generations == 0 ? null : storage.resources().cache().glance(new Key(run));
+        return inputs != null
+                && inputs.stream()
+                        .allMatch(input -> test.test(input) || stemsFrom(storage, input, test, generations - 1));
     }
 }

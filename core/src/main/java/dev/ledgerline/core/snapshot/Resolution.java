@@ -51,7 +51,11 @@ public final class Resolution {
     /** Does the look-ups in {@code runs}, for {@link #assume} elsewhere. */
     public Findings findIn(List<RunRef> runs) {
         onBoth(paths -> paths.search(runs));
-        return new Findings(runs.stream().map(RunRef::id).toList(), adds.rowsFound(), removes.rowsFound());
+        return new Findings(
+                change.runs().map(RunRef::id).toList(),
+                runs.stream().map(RunRef::id).toList(),
+                adds.rowsFound(),
+                removes.rowsFound());
     }
 
     /** Spares the look-ups that have been done for the same change. */

@@ -128,7 +128,7 @@ public final class Checkpointer {
             Adoption.submit(
                     table,
                     List.of(Relayout.foldingTail(storage, head, head.slot())),
-                    draft -> !draft.isCheckpointDue());
+                    sameTableAs(head).and(draft -> !draft.isCheckpointDue()));
         } else if (!write(dueStates(head))) {
             // A predecessor may have folded the due version's tail and crashed. A later version does as well.
             write(List.of(table.head().peek()));
@@ -172,7 +172,7 @@ public final class Checkpointer {
             }
             roots[i] = root;
         }
-        if (!Adoption.submit(table, folds, draft -> true)) {
+        if (!Adoption.submit(table, folds, sameTableAs(states.get(0)))) {
             return false;
         }
 
@@ -185,6 +185,11 @@ public final class Checkpointer {
                         .<Entry>map(root -> new Entry.Checkpointed(root.version(), root.slot()))
                         .toList()));
         return true;
+    }
+
+    /** A fold names its keys only by their versions, which a later table of this name has too. */
+    private static Predicate<TableState> sameTableAs(TableState state) {
+        return draft -> draft.createdSlot() == state.createdSlot();
     }
 
     private List<Relayout> fold(List<TableState> states) {

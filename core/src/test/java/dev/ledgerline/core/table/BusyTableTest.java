@@ -101,6 +101,27 @@ class BusyTableTest {
         cluster.assertDurable();
     }
 
+    @Test
+    void aLargeMergeFindsAPathThatCameLateAndWasCompactedWithRunsThatHeldNone() {
+        Cluster.Node follower = cluster.start("follower");
+        sequencer.commit(files("a", 0, 5000, 1));
+        sequencer.table().checkpoint(false);
+        String merge =
+                follower.table().merges().open(MergeRequest.of("id < 0", 1)).id();
+        Edit result = files("a", 5000, 6000, 2);
+        follower.handIn(merge, 0, result);
+        follower.link = delivery -> {
+            sequencer.commit(Edit.add("a5500", 3));
+            sequencer.table().checkpoint(true);
+            sequencer.table().checkpoint(true);
+            return delivery.arrive();
+        };
+
+        assertThat(follower.table().merges().commit(merge)).isEqualTo(cluster.model.apply(result));
+
+        cluster.assertDurable();
+    }
+
     private static Edit files(String prefix, int from, int to, long size) {
         Map<String, Long> adds = new TreeMap<>();
         for (int i = from; i < to; i++) {

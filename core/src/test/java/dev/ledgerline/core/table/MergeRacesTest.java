@@ -2,9 +2,11 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.ArrayList;
@@ -100,5 +102,22 @@ class MergeRacesTest {
         assertThat(heldUp).hasSize(1).first().satisfies(Cluster.Delivery::arrive);
 
         assertRefused(ErrorCode.NOT_FOUND, () -> sequencer.table().merges().get(abandoned));
+    }
+
+    @Test
+    void lookUpsForAResultThatTheStoreThenLostAreNotUsedForItsReplacement() {
+        sequencer.append(1);
+        sequencer.store.failAt(Kind.SYNC.of("result-0"));
+        assertThatThrownBy(() -> sequencer.handIn(merge, 0, Edit.remove("file-2")))
+                .isInstanceOf(StoreException.class);
+        other.link = delivery -> {
+            cluster.store.dropUnsynced();
+            sequencer.handIn(merge, 0, RESULT);
+            return delivery.arrive();
+        };
+
+        commit(other);
+
+        cluster.assertDurable();
     }
 }

@@ -9,6 +9,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Model.Edit;
 import java.io.ByteArrayInputStream;
@@ -141,6 +142,22 @@ class MergeRulesTest {
         churn();
         fixture.commit(Edit.add("b", 7));
         assertConflicts(id);
+    }
+
+    @Test
+    void removingAPlannedFileStopsItEvenIfTheSameChangeBringsItBack() {
+        Change change;
+        try (ChangeBuilder builder = fixture.table().newChange()) {
+            change = TableFixture.build(builder, Edit.add("c", 3_000_000L), true);
+        }
+        fixture.table().commit(change, CommitOptions.NONE);
+        String id = merges().open(MergeRequest.of("id = 3000000", 1)).id();
+        handIn(id, 0, Edit.add("derived", 1));
+        TableFixture.commit(fixture.table(), Edit.remove("c"), true, CommitOptions.NONE);
+        fixture.table().checkpoint(false);
+        fixture.table().commit(change, CommitOptions.NONE);
+
+        assertRefused(ErrorCode.CONFLICT, () -> merges().commit(id));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.store.StoreStep;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,27 @@ class RemoteProbeTest {
             assertThat(follower.table().log().head().current().slot()).isEqualTo(known + 1);
             assertThat(follower.table().log().head().current().slot()).isEqualTo(known + 4);
             follower.assertCurrent();
+        }
+    }
+
+    @Test
+    void aListedSlotThatIsGoneIsNotSkippedForALaterOne() {
+        try (Cluster cluster = new Cluster(TableFixture.DEFINITION)) {
+            Cluster.Node writer = cluster.start();
+            Cluster.Node follower = cluster.start();
+            follower.store.moveFarAway();
+            writer.append(1);
+            long known = follower.table().log().head().current().slot();
+            Log log = follower.table().log().log();
+            writer.append(4);
+            follower.pauseAt(
+                    StoreStep.Kind.ANSWER.of("log/"),
+                    () -> cluster.store.delete(cluster.objects(Log.nameOf(known + 2))));
+            List<Long> read = new ArrayList<>();
+
+            log.readToEnd(known + 1, slot -> read.add(slot.number()));
+
+            assertThat(read).containsExactly(known + 1);
         }
     }
 

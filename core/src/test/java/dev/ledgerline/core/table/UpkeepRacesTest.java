@@ -248,6 +248,23 @@ class UpkeepRacesTest {
     }
 
     @Test
+    void aCheckpointOfADroppedTableLeavesItsSuccessorsKeysAlone() {
+        for (int i = 0; i < 3; i++) {
+            node.table().commit(node.stored(Edit.add("large-" + i, 1)), CommitOptions.NONE);
+        }
+        CommitOptions keyed = CommitOptions.NONE.withIdempotencyKey("once");
+        node.pauseAt(Kind.CREATED.of("runs/"), () -> {
+            node.table().drop();
+            node.ledger.create(TableFixture.NAME, Cluster.DEFINITION.withCheckpointInterval(100));
+            node.send(Edit.add("new", 1), keyed);
+        });
+
+        node.ledger.checkpointDue();
+
+        assertThat(node.send(Edit.add("new", 1), keyed)).isEqualTo(1);
+    }
+
+    @Test
     void aCacheFromBeforeTheStoreWasRestoredFromABackupIsNotUsed() {
         node.append(2);
         try (Cluster restored = cluster.fork()) {
