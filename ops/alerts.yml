@@ -35,6 +35,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refused work for lack of local disk. Raise --spill-cap."
 
+      - alert: LedgerlineLocalDiskTight
+        expr: ledgerline_disk_held_bytes > 0.9 * ledgerline_spill_cap_bytes
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Paths and indexes nearly fill the local disk of {{ $labels.instance }}. Plans slow down once they do not fit, and ledgerline_table_cold_rows then stays high. Raise --spill-cap."
+
       - alert: LedgerlineRefusingWork
         expr: sum by (instance) (rate(ledgerline_refusals_total{code=~"busy|outcome_unknown"}[2m])) > 0.5
         for: 5m

@@ -10,6 +10,8 @@ tests:
       - { series: 'ledgerline_refusals_total{instance="a",code="internal"}', values: 0x20 1x10 }
       - { series: 'ledgerline_refusals_total{instance="a",code="spill_cap_exceeded"}', values: 0x20 1x10 }
       - { series: 'ledgerline_refusals_total{instance="a",code="busy"}', values: 0+60x30 }
+      - { series: 'ledgerline_disk_held_bytes{instance="a"}', values: 960x30 }
+      - { series: 'ledgerline_spill_cap_bytes{instance="a"}', values: 1000x30 }
       # Commits wait once checkpoints are eight behind, so the lag never gets much larger.
       - { series: 'ledgerline_checkpoint_lag_versions{instance="a",table="t"}', values: 700x30 }
       - { series: 'ledgerline_checkpoint_interval_versions{instance="a",table="t"}', values: 100x30 }
@@ -31,6 +33,7 @@ tests:
           - { labels: '{alertname="LedgerlineCorruptData"}', value: 1 }
           - { labels: '{alertname="LedgerlineInternalErrors"}', value: 1 }
           - { labels: '{alertname="LedgerlineSpillCapReached"}', value: 1 }
+          - { labels: '{alertname="LedgerlineLocalDiskTight"}', value: 1 }
           - { labels: '{alertname="LedgerlineRefusingWork"}', value: 1 }
           - { labels: '{alertname="LedgerlineCheckpointsBehind"}', value: 1 }
           - { labels: '{alertname="LedgerlineMaintenanceFailing"}', value: 1 }
@@ -43,6 +46,8 @@ tests:
     input_series:
       - { series: 'up{job="ledgerline",instance="a"}', values: 1x30 }
       - { series: 'ledgerline_refusals_total{instance="a",code="conflict"}', values: 0+600x30 }
+      - { series: 'ledgerline_disk_held_bytes{instance="a"}', values: 850x30 }
+      - { series: 'ledgerline_spill_cap_bytes{instance="a"}', values: 1000x30 }
       - { series: 'ledgerline_checkpoint_lag_versions{instance="a",table="t"}', values: 150x30 }
       - { series: 'ledgerline_checkpoint_interval_versions{instance="a",table="t"}', values: 100x30 }
       - { series: 'ledgerline_table_sequenced_here{instance="a",table="t"}', values: 1x30 }
