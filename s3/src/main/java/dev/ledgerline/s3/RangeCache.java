@@ -5,7 +5,7 @@ import static dev.ledgerline.s3.CachedObject.chunkOf;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.platform.WaitingThreads;
 import dev.ledgerline.core.store.CacheFile;
 import dev.ledgerline.core.store.LocalDisk;
 import dev.ledgerline.core.store.Names;
@@ -17,8 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -52,15 +50,7 @@ final class RangeCache {
     private final LocalDisk disk;
     private final Cache<String, CachedObject> objects;
     private final ThreadPoolExecutor readers;
-
-    /** Each caller waits for what it has queued, which bounds the queue. */
-    private final ThreadPoolExecutor fetchers = new ThreadPoolExecutor(
-            FETCHING_THREADS,
-            FETCHING_THREADS,
-            30,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            RangeCache::newReader);
+    private final WaitingThreads fetchers = new WaitingThreads("fetch", FETCHING_THREADS);
 
     private record Chunk(String key, CachedObject object, int number) {}
 
@@ -86,7 +76,6 @@ final class RangeCache {
                 RangeCache::newReader,
                 new ThreadPoolExecutor.DiscardPolicy());
         this.readers.allowCoreThreadTimeOut(true);
-        this.fetchers.allowCoreThreadTimeOut(true);
     }
 
     LocalDisk disk() {
@@ -135,14 +124,10 @@ final class RangeCache {
         return object != null && object.read(offset, into, 0, length);
     }
 
-    /** The caller takes part, so that a few chunks do not wait behind someone else's hundreds. */
     void fetchAll(List<Store.Range> ranges) {
-        List<FutureTask<Boolean>> fetches = lackingChunks(ranges).stream()
-                .map(chunk -> new FutureTask<>(() -> fetchQuietly(chunk.key, chunk.object, chunk.number, 1), true))
-                .toList();
-        fetches.stream().skip(1).forEach(fetchers::execute);
-        fetches.forEach(FutureTask::run);
-        fetches.forEach(Cores::await);
+        fetchers.runAll(lackingChunks(ranges).stream()
+                .<Runnable>map(chunk -> () -> fetchQuietly(chunk.key, chunk.object, chunk.number, 1))
+                .toList());
     }
 
     private Set<Chunk> lackingChunks(List<Store.Range> ranges) {

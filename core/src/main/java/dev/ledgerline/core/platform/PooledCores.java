@@ -175,7 +175,7 @@ final class PooledCores implements Cores {
         return new ThreadPoolExecutor(kept, most, 60, TimeUnit.SECONDS, queue, job -> daemon(name, job));
     }
 
-    private static Thread daemon(String name, Runnable job) {
+    static Thread daemon(String name, Runnable job) {
         Thread thread = new Thread(job, "ledgerline-" + name);
         thread.setDaemon(true);
         return thread;

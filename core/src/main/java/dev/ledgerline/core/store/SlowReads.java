@@ -1,12 +1,7 @@
 package dev.ledgerline.core.store;
 
-import dev.ledgerline.core.platform.Cores;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import dev.ledgerline.core.platform.WaitingThreads;
+import java.util.Collections;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 
@@ -29,16 +24,12 @@ public final class SlowReads {
     /** From about here, waiting for the slow ones in turn costs more than reading all of them twice. */
     private static final int SLOW_SHARE = ALL / 32;
 
-    /** Each caller waits for what it has queued, which bounds the queue. */
-    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
-            THREADS, THREADS, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), SlowReads::newThread);
+    private final WaitingThreads threads = new WaitingThreads("disk", THREADS);
 
     /** A moving average. A race only spoils a guess. */
     private int slowShare;
 
-    SlowReads() {
-        threads.allowCoreThreadTimeOut(true);
-    }
+    SlowReads() {}
 
     public void note(int bytes, long nanos) {
         int before = slowShare;
@@ -60,18 +51,6 @@ public final class SlowReads {
                 job.accept(index);
             }
         };
-        List<FutureTask<Boolean>> tasks = new ArrayList<>();
-        while (tasks.size() < Math.min(count, THREADS)) {
-            tasks.add(new FutureTask<>(work, true));
-        }
-        tasks.stream().skip(1).forEach(threads::execute);
-        tasks.forEach(FutureTask::run);
-        tasks.forEach(Cores::await);
-    }
-
-    private static Thread newThread(Runnable job) {
-        Thread thread = new Thread(job, "ledgerline-disk");
-        thread.setDaemon(true);
-        return thread;
+        threads.runAll(Collections.nCopies(Math.min(count, THREADS), work));
     }
 }
