@@ -302,3 +302,38 @@ No run without a planted fault gave a wrong or stale answer, or lost or doubled 
 
 One suspicion was wrong: that a slow reader of an older version would hold the memory for replays, and so block all others.
 The reply is streamed after that memory is given back. Beside such a reader, another older read took 0.03 s.
+
+## A review of the shortcuts in validation
+
+The shortcuts since 66d9283 were read against the promises. Each finding has a test that failed before its fix. All four need a rare
+coincidence, and none was seen in a run.
+
+| Finding | Effect | Fix |
+| --- | --- | --- |
+| A follower looked up a merge's result that a directory store then lost, and the sequencer used those findings for its replacement | the wrong files died | findings name the change's runs |
+| A table was dropped and created again during a checkpoint with no inline runs. Also in 66d9283 | the new table lost its keys, and a repeated commit was applied twice | a fold is adopted only by its own table |
+| Through the library, one inline change was committed again after its fold | a merge missed that a planned file had been removed | no inline run counts as intact |
+| `Lineage` followed a run's ancestors without limit | a stack overflow in large commits; the test has 20,000 generations | eight generations at most |
+
+Sixteen faults were planted in lineage, the range skip, the early exit, findings, dead rows, the conflict check, joint checkpoints and the probe.
+The unit tests caught fourteen at once, and now catch all. One had been caught only by the simulation: dead rows ignored in a planned run.
+The other showed that **`DeadRowsTest` could not fail the build**. Its message was so long that Surefire's listener threw, counted no test and reported success.
+
+### The tests that had changed
+
+| Test | Outcome |
+| --- | --- |
+| `RemoteProbeTest` | It had lost the case of an absent slot before a present one. That is back |
+| the simulation | Its checks are unchanged, but fewer seeds probe a directory. A probe that skips the sync fails at seed 1, as before. One that skips the floor fails at seed 54, where it was 10 |
+| `LoadGeneratorTest` | As strict as before |
+| `bench report` | Commits that gave up still fail a run. A shard without a clock reading can only make the check of real time stricter, and a failed reading gives the old 1 s. But it passed the histories below, and now fails them |
+
+| History that passed | Since |
+| --- | --- |
+| a wrong or stale answer in a run that was continued | chained runs |
+| commits lost between two runs, if the second only planned | chained runs |
+| a shard that stopped on an exception, shard 0 killed, or no request at all | histories are written from the start |
+| the loss of other shards' last commits, which the final read no longer covered | that read goes by time |
+| a last commit applied twice; one commit with two versions; a wrong task that was redone | always |
+
+Reports from before this review were made without these rules.

@@ -222,6 +222,9 @@ final class FleetCommands {
                 description = "The most by which the shards' clocks differed (default: as they measured, or 1000).")
         private @Nullable Long clockSkewMillis;
 
+        @Option(names = "--last-only", description = "Of earlier runs, check only the commits' versions.")
+        private boolean lastOnly;
+
         @Override
         public Integer call() {
             if (clockSkewMillis != null && clockSkewMillis < 0) {
@@ -247,11 +250,22 @@ final class FleetCommands {
             if (timeline != null) {
                 Lines.toFile(timeline, report::printTimeline);
             }
-            return exitCode(report.printVerdict(
-                    out(),
-                    clockSkewMillis == null
-                            ? RealTime.measuredSkew(history).orElse(ASSUMED_SKEW)
-                            : Duration.ofMillis(clockSkewMillis)));
+            boolean right = printVerdict(history);
+            for (History run = history.earlier(); run != null && !lastOnly; run = run.earlier()) {
+                Lines.print(
+                        out(),
+                        "%nThe earlier run from version %d:",
+                        run.header().baseVersion());
+                right &= printVerdict(run);
+            }
+            return exitCode(right);
+        }
+
+        private boolean printVerdict(History run) {
+            Duration skew = clockSkewMillis == null
+                    ? RealTime.measuredSkew(run).orElse(ASSUMED_SKEW)
+                    : Duration.ofMillis(clockSkewMillis);
+            return new Report(run).printVerdict(out(), skew);
         }
     }
 }

@@ -3,10 +3,13 @@ package dev.ledgerline.bench.history;
 import dev.ledgerline.bench.model.Fingerprint;
 import dev.ledgerline.bench.model.Query;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,18 @@ public final class Checker {
         return problems;
     }
 
+    /** The first shard reads every commit back. If its history is missing or empty, a lost one could go unseen. */
+    static List<String> omissions(History history) {
+        List<Observation> all = history.observations();
+        if (all.stream().allMatch(seen -> seen.type().isProbe())) {
+            return List.of("No request was recorded.");
+        }
+        boolean isReadBack = all.stream().anyMatch(seen -> seen.type() == RequestClass.FINAL_CHECK);
+        return isReadBack || all.stream().noneMatch(Observation::landed)
+                ? List.of()
+                : List.of("Nobody read the commits back. The history of shard 0 is missing or empty.");
+    }
+
     private static String describeFailure(Observation seen) {
         String repeat = seen.landed() ? ", and its repeat was told version " + seen.version() : "";
         return String.format(
@@ -46,7 +61,12 @@ public final class Checker {
             Map<Long, Fingerprint> answers = new HashMap<>();
             history.answered(RequestClass.MERGE_TASK).stream()
                     .filter(task -> task.number() / tasks == plan.number())
-                    .forEach(task -> answers.put(task.number(), Objects.requireNonNull(task.answer())));
+                    .forEach(task -> {
+                        Fingerprint other = answers.put(task.number(), Objects.requireNonNull(task.answer()));
+                        if (other != null && !other.equals(task.answer())) {
+                            problems.add(describe(task) + " gave both " + other + " and " + task.answer() + ".");
+                        }
+                    });
             Fingerprint sum = answers.values().stream().reduce(Fingerprint.EMPTY, Fingerprint::plus);
             Fingerprint expected = oracle.answer(Objects.requireNonNull(plan.query()), plan.version());
             if (answers.size() == tasks && !sum.equals(expected)) {
@@ -57,23 +77,46 @@ public final class Checker {
     }
 
     private static List<String> versionProblems(History history) {
-        long[] versions = history.runs().stream()
-                .flatMap(run -> run.observations().stream())
-                .filter(Observation::landed)
-                .mapToLong(Observation::version)
-                .sorted()
-                .toArray();
         List<String> problems = new ArrayList<>();
         long previous = history.runs().get(0).header().baseVersion();
-        for (long version : versions) {
+        for (History run : history.runs()) {
+            long base = run.header().baseVersion();
+            if (base != previous) {
+                problems.add("A run began at version " + base + ", but the one before ended at " + previous + ".");
+            }
+            previous = followWrites(run, problems);
+        }
+        long newest = history.observations().stream()
+                .mapToLong(Observation::version)
+                .max()
+                .orElse(previous);
+        if (newest > previous) {
+            problems.add("Nobody was acknowledged with version " + newest + ", which was read.");
+        }
+        return problems;
+    }
+
+    /** Returns the last version that a write of {@code run} got. */
+    private static long followWrites(History run, List<String> problems) {
+        List<Observation> writes = run.observations().stream()
+                .filter(Observation::landed)
+                .sorted(Comparator.comparingLong(Observation::version))
+                .toList();
+        Set<Map.Entry<RequestClass, Long>> applied = new HashSet<>();
+        long previous = run.header().baseVersion();
+        for (Observation write : writes) {
+            long version = write.version();
             if (version <= previous) {
                 problems.add("Version " + version + " was given to two commits.");
             } else if (version > previous + 1) {
                 problems.add("Nobody was acknowledged with versions " + (previous + 1) + " to " + (version - 1) + ".");
             }
-            previous = version;
+            if (!applied.add(Map.entry(write.type(), write.number())) && version > previous) {
+                problems.add(describe(write) + " was given two versions.");
+            }
+            previous = Math.max(previous, version);
         }
-        return problems;
+        return previous;
     }
 
     private static @Nullable String problem(Observation seen, Oracle oracle) {

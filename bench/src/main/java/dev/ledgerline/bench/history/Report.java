@@ -82,6 +82,7 @@ public final class Report {
                 "Answers are held against those that any shard had %.1f ms before they were due.",
                 clockSkew.toNanos() / 1e6);
         List<String> problems = new ArrayList<>(RealTime.problems(history, clockSkew));
+        problems.addAll(Checker.omissions(history));
         problems.addAll(Checker.problems(history));
         return printVerdict(out, problems);
     }

@@ -56,6 +56,9 @@ public final class LoadGenerator {
                     .map(threads::run)
                     .toList()
                     .forEach(Threads::await);
+        } catch (RuntimeException e) {
+            session.noteEarlyStop(e);
+            throw e;
         } finally {
             if (clock != null) {
                 session.compareWith(clock, reading);
@@ -71,8 +74,12 @@ public final class LoadGenerator {
     /** Plans the times that appends can have and all that the merges rewrote, so that every add is seen at least once. */
     public static void readBack(Session session) {
         Workload workload = session.workload();
-        List<Query> appended = new Queries(session.model())
-                .holding(workload.firstAdded(workload.firstCommit()), session.newestPosition());
+        long first = workload.firstAdded(workload.firstCommit());
+        // Other shards' commits can have higher numbers than the count of versions suggests.
+        long end = Double.isInfinite(session.settings().commitRate())
+                ? first + 2 * (session.newestPosition() - first)
+                : Math.max(session.newestPosition(), workload.firstAdded(workload.endCommit()));
+        List<Query> appended = new Queries(session.model()).holding(first, end);
         Stream.concat(appended.stream(), workload.merges().stream())
                 .forEach(query ->
                         session.plan(RequestClass.FINAL_CHECK, query, PlanFormat.JSON_LINES, session.nowMicros()));

@@ -165,6 +165,13 @@ public final class Session implements AutoCloseable {
         observations.add(new Observation(RequestClass.CLOCK, 0, null, 0, errorMicros, 0, 0, 0, null, 0, failure));
     }
 
+    /** Fails the run, since the request that caused this is not in the history. */
+    void noteEarlyStop(RuntimeException cause) {
+        String failure = "The shard stopped early: " + cause;
+        observations.add(
+                new Observation(RequestClass.FINAL_CHECK, 0, null, nowMicros(), 0, 0, 0, -1, null, 0, failure));
+    }
+
     public long nowMicros() {
         return micros(System.nanoTime());
     }

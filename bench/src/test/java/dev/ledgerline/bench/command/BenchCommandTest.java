@@ -2,11 +2,22 @@ package dev.ledgerline.bench.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.bench.history.History;
+import dev.ledgerline.bench.history.LoadSettings;
+import dev.ledgerline.bench.history.Observation;
+import dev.ledgerline.bench.history.Oracle;
+import dev.ledgerline.bench.history.RequestClass;
+import dev.ledgerline.bench.model.Fingerprint;
+import dev.ledgerline.bench.model.Layout;
+import dev.ledgerline.bench.model.Query;
+import dev.ledgerline.bench.model.TableSpec;
+import dev.ledgerline.bench.model.Windows;
 import dev.ledgerline.command.Product;
 import dev.ledgerline.s3.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -59,6 +70,25 @@ class BenchCommandTest {
     }
 
     @Test
+    void theReportFailsOnAWrongAnswerInARunThatWasContinued() throws IOException {
+        TableSpec table = new TableSpec(3_000, 0, 0, Layout.DATED, 3, 5, 16_000);
+        LoadSettings load = LoadSettings.mainJob(Duration.ZERO, Duration.ZERO);
+        long base = new Windows(table).lastVersion();
+        History.Header first = new History.Header(table, load, base);
+        History.Header second = new History.Header(table, load, base, first);
+        Fingerprint right = new Oracle(new History(first, List.of())).answer(Query.ALL, base);
+        String wrong = historyOfOnePlan("wrong", first, Fingerprint.EMPTY);
+        String last = historyOfOnePlan("last", second, right);
+
+        assertThat(product.run("bench", "report", wrong, last).status()).isEqualTo(1);
+        assertThat(product.run("bench", "report", wrong, last, "--last-only").status())
+                .isZero();
+        assertThat(product.run("bench", "report", historyOfOnePlan("right", first, right), last)
+                        .status())
+                .isZero();
+    }
+
+    @Test
     void theJobRunsOnS3() throws IOException {
         String store = S3Server.shared().newLocation();
         product.environment().putAll(S3Server.shared().environment());
@@ -76,6 +106,14 @@ class BenchCommandTest {
 
         assertThat(refusal.status()).isEqualTo(2);
         assertThat(refusal.err()).contains("--columns must be from 3");
+    }
+
+    private String historyOfOnePlan(String name, History.Header run, Fingerprint answer) {
+        long version = run.baseVersion();
+        Observation plan =
+                new Observation(RequestClass.NEEDLE, 0, Query.ALL, 0, 0, 0, version, version, answer, 0, null);
+        new History(run, List.of(plan)).writeTo(folder.resolve(name));
+        return folder.resolve(name).toString();
     }
 
     private String job(String... options) throws IOException {

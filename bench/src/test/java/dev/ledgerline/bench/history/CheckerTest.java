@@ -80,6 +80,45 @@ class CheckerTest {
     }
 
     @Test
+    void aCommitThatWasAppliedTwiceIsCaughtEvenAtTheEnd() {
+        assertThat(problems(commit(7, base + 1), plan(base, base + 2, filesAfter(7))))
+                .singleElement()
+                .asString()
+                .contains("Nobody was acknowledged with version " + (base + 2));
+        assertThat(problems(commit(7, base + 1), commit(7, base + 2)))
+                .singleElement()
+                .asString()
+                .contains("two versions");
+    }
+
+    @Test
+    void aCommitThatWasLostBetweenTwoRunsIsCaught() {
+        History first = history(commit(7, base + 1));
+        History second = new History(
+                new History.Header(SPEC, LOAD, base, first.header()), List.of(plan(base, base, filesAfter())), first);
+
+        assertThat(Checker.problems(second)).singleElement().asString().contains("began at version " + base);
+    }
+
+    @Test
+    void aTaskThatGaveOtherFilesWhenItWasRedoneIsCaught() {
+        Observation opening =
+                new Observation(RequestClass.MERGE_PLAN, 0, Query.ALL, 0, 0, 0, base, base, null, 0, null);
+
+        assertThat(problems(opening, task(5), task(5))).isEmpty();
+        assertThat(problems(opening, task(4), task(5))).hasSize(1);
+    }
+
+    @Test
+    void aFleetFailsIfNothingWasRecordedOrNobodyReadItsCommitsBack() {
+        Observation readBack = timed(RequestClass.FINAL_CHECK, 9, 10, base + 1);
+
+        assertThat(passes(history(commit(7, base + 1), readBack))).isTrue();
+        assertThat(passes(history(commit(7, base + 1)))).isFalse();
+        assertThat(passes(history())).isFalse();
+    }
+
+    @Test
     void aCommitThatGaveUpOwnsItsRepeatsVersionAndStillFailsTheRun() {
         Observation gaveUp = new Observation(RequestClass.COMMIT, 7, null, 0, 60_000_000, 0, base, -1, null, 9, "lost");
         Observation plan = plan(base, base + 2, filesAfter(7, 2));
@@ -118,6 +157,15 @@ class CheckerTest {
                 .printFigures(new PrintWriter(text));
 
         assertThat(text.toString()).contains("acknowledgements: 2.40 s, from second 1.2");
+    }
+
+    private static boolean passes(History history) {
+        return new Report(history).printVerdict(new PrintWriter(new StringWriter()), Duration.ZERO);
+    }
+
+    private Observation task(long files) {
+        return new Observation(
+                RequestClass.MERGE_TASK, 0, null, 0, 0, 0, base, base, new Fingerprint(files, 1), 0, null);
     }
 
     private Observation timed(RequestClass type, long dueMillis, long endMillis, long version) {

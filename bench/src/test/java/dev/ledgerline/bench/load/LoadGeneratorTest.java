@@ -13,6 +13,7 @@ import dev.ledgerline.bench.history.MergeTimes;
 import dev.ledgerline.bench.history.Observation;
 import dev.ledgerline.bench.history.RequestClass;
 import dev.ledgerline.bench.model.ActionText;
+import dev.ledgerline.bench.model.FileEntry;
 import dev.ledgerline.bench.model.Layout;
 import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.bench.model.Schema;
@@ -194,6 +195,36 @@ class LoadGeneratorTest {
                     .satisfiesExactlyInAnyOrder(
                             first -> assertThat(first).contains("number 0", "told version " + (base + 1)),
                             second -> assertThat(second).contains("number 1", "told version " + (base + 3)));
+        }
+    }
+
+    @Test
+    void theLastCommitsOfOtherShardsAreReadBackToo() {
+        synthesize(new TableSpec(30_000, 0, 0, Layout.DATED, 8, 5, 16_000));
+        try (Session session = new Session(coordinator.url(), TABLE, load(Removals.NONE, 0, false))) {
+            LoadGenerator.readBack(session);
+
+            FileEntry last =
+                    new FileEntry(session.model()).moveTo(session.workload().firstAdded(150) - 1);
+            assertThat(session.history().answered(RequestClass.FINAL_CHECK))
+                    .anyMatch(plan -> plan.query().mayMatch(last));
+        }
+    }
+
+    @Test
+    void aShardThatStopsEarlySaysSoInItsHistory() {
+        synthesize(new TableSpec(30_000, 0, 0, Layout.DATED, 8, 5, 16_000));
+        try (Session session = new Session(coordinator.url(), TABLE, load(Removals.NONE, 1, true))) {
+            client.table(TABLE).drop();
+            Fleet worker = new Fleet(new Shard(1, 2), 0, 1);
+
+            assertThatThrownBy(() -> LoadGenerator.run(session, worker, Instant.now()))
+                    .hasMessageContaining("no table");
+
+            assertThat(Checker.problems(session.history()))
+                    .singleElement()
+                    .asString()
+                    .contains("stopped early");
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -23,9 +24,18 @@ class DeadRowsTest {
 
             versions.add(versions.get(i).plus(rows));
             expected.add(RoaringBitmap.or(expected.get(i), rows));
-            rows.flip(0L, 1L << 20);
+            DeadRows newest = versions.get(i + 1);
+            for (RoaringBitmap owned : List.of(
+                    rows,
+                    newest.all(null),
+                    newest.since(DeadRows.NONE, null),
+                    newest.mask(null).within(0, 1 << 20))) {
+                owned.flip(0L, 1L << 20);
+            }
         }
 
-        assertThat(versions).map(DeadRows::recent).isEqualTo(expected);
+        // Printed in full, the bitmaps make a message so long that Surefire drops the failure and passes the build.
+        assertThat(IntStream.range(0, versions.size()))
+                .allMatch(version -> versions.get(version).recent().equals(expected.get(version)));
     }
 }

@@ -145,6 +145,15 @@ class MergeRulesTest {
     }
 
     @Test
+    void replacingAPlannedFileInARunThatStaysStopsIt() {
+        fixture.table().checkpoint(false);
+        String id = readyToCommit(MergeRequest.of(PLANNED, 1));
+        fixture.commit(Edit.add("b", 7));
+
+        assertRefused(ErrorCode.CONFLICT, () -> merges().commit(id));
+    }
+
+    @Test
     void removingAPlannedFileStopsItEvenIfTheSameChangeBringsItBack() {
         Change change;
         try (ChangeBuilder builder = fixture.table().newChange()) {
