@@ -88,6 +88,15 @@ public final class Runs {
      * @return false if there was no room for all of it
      */
     public boolean fetchEntries(RunRef ref) {
+        return fetchEntries(ref, PARTS_FETCHED_AT_ONCE, () -> {});
+    }
+
+    /** Like {@link #fetchEntries}, with one request at a time. */
+    public void fetchEntriesInTurn(RunRef ref, Runnable afterPart) {
+        fetchEntries(ref, 1, afterPart);
+    }
+
+    private boolean fetchEntries(RunRef ref, int partsAtOnce, Runnable afterPart) {
         if (ref.isInline()) {
             return true;
         }
@@ -100,9 +109,10 @@ public final class Runs {
         }
         AtomicInteger next = new AtomicInteger();
         AtomicBoolean fits = new AtomicBoolean(true);
-        resources.cores().forEachBlocking(Math.min(ref.parts(), PARTS_FETCHED_AT_ONCE), fetcher -> {
+        resources.cores().forEachBlocking(Math.min(ref.parts(), partsAtOnce), fetcher -> {
             for (int part = next.getAndIncrement(); part < ref.parts() && fits.get(); part = next.getAndIncrement()) {
                 fits.compareAndSet(true, keepEntries(run, part, null));
+                afterPart.run();
             }
         });
         return fits.get();

@@ -4,6 +4,7 @@ import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches and indexes the {@link Previews} of one of the sequencer's lanes. One thread at a time. */
 final class PreviewWarmer {
+    private final TableLog table;
     private final Storage storage;
     private final Planner planner;
     private final Router router;
@@ -23,8 +25,9 @@ final class PreviewWarmer {
     private boolean holding;
     private long nextVisitNanos;
 
-    PreviewWarmer(Storage storage, Planner planner, Router router, Lane lane, String self) {
-        this.storage = storage;
+    PreviewWarmer(TableLog table, Planner planner, Router router, Lane lane, String self) {
+        this.table = table;
+        this.storage = table.storage();
         this.planner = planner;
         this.router = router;
         this.lane = lane;
@@ -49,9 +52,20 @@ final class PreviewWarmer {
         }
         ready = run.id();
         hold(List.of(run));
-        storage.runs().fetchEntries(run);
-        Indexing.ahead(storage, planner, state, List.of(storage.runs().open(run)));
+        Runnable pause = pauseFor(run);
+        storage.runs().fetchEntriesInTurn(run, pause);
+        Indexing.ahead(storage, planner, state, List.of(storage.runs().open(run)), pause);
         return true;
+    }
+
+    /** At full speed, all followers together can fill a store's network, and the log's writes queue behind them. */
+    private Runnable pauseFor(RunRef run) {
+        if (!storage.store().isRemote() || run.parts() == 1) {
+            return () -> {};
+        }
+        Pace pace = new Pace(storage.platform());
+        // The results of an open merge wait for this same thread.
+        return () -> pace.endStep(table.head().peek().merges().isEmpty());
     }
 
     /** This process can tell as well as the sequencer, and so an idle table costs no calls. */

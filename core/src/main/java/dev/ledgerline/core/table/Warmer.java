@@ -58,8 +58,8 @@ final class Warmer {
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
-        this.smallPreviews = new PreviewWarmer(storage, planner, router, Lane.SMALL, peers.self());
-        this.largePreviews = new PreviewWarmer(storage, planner, router, Lane.LARGE, peers.self());
+        this.smallPreviews = new PreviewWarmer(table, planner, router, Lane.SMALL, peers.self());
+        this.largePreviews = new PreviewWarmer(table, planner, router, Lane.LARGE, peers.self());
         this.results = new ResultWarmer(table, planner);
         this.nextLookNanos = storage.platform().nanoTime() + LOOK_AGAIN_EVERY.toNanos();
     }

@@ -23,7 +23,7 @@ public final class Previews {
     private static final Duration ABSENT_AFTER = Duration.ofSeconds(1);
 
     private static final Duration PATIENCE = Duration.ofMillis(500);
-    private static final Duration PATIENCE_PER_ROW = Duration.ofNanos(5000);
+    private static final Duration PATIENCE_PER_ROW = Duration.ofNanos(10_000);
     private static final Duration POLL = Duration.ofMillis(10);
 
     private record Visit(

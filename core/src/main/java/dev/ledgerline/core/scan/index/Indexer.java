@@ -79,13 +79,13 @@ public final class Indexer implements AutoCloseable {
     }
 
     /** Gives a new run, on the caller's thread, the indexes in use that any of {@code like} has. */
-    public void prepare(Run run, List<Section> like) {
+    public void prepare(Run run, List<Section> like, Runnable pause) {
         long now = resources.platform().nanoTime();
         lastUseNanos.values().removeIf(used -> now - used > INTEREST.toNanos());
         try (Workspace workspace = new Workspace(resources.memory())) {
             for (FacetStreams streams : lastUseNanos.keySet()) {
                 if (like.stream().anyMatch(section -> indexes.find(section, streams) != null)) {
-                    Section.of(run).forEach(section -> build(new Job(section, streams), workspace));
+                    Section.of(run).forEach(section -> build(new Job(section, streams), workspace, pause));
                 }
             }
         }
@@ -142,7 +142,7 @@ public final class Indexer implements AutoCloseable {
                 return false;
             }
             try {
-                build(job, workspace);
+                build(job, workspace, () -> {});
             } catch (Error fatal) {
                 workspace.close();
                 queue.builderDied();
@@ -156,10 +156,10 @@ public final class Indexer implements AutoCloseable {
     }
 
     /** An index is never needed, so a failure only costs speed; a plan that meets the same trouble reports it. */
-    private void build(Job job, Workspace workspace) {
+    private void build(Job job, Workspace workspace, Runnable pause) {
         try {
             long bytes = Math.min(MOST_BUILD_BYTES, memoryBytes / mostBuilders());
-            indexes.build(job.section(), job.streams(), workspace, bytes, this::betweenSlices);
+            indexes.build(job.section(), job.streams(), workspace, bytes, () -> betweenSlices(pause));
         } catch (RuntimeException failure) {
             if (failure instanceof LedgerlineException refusal && refusal.code() == ErrorCode.BUSY) {
                 queue.allowRetry(job);
@@ -170,10 +170,11 @@ public final class Indexer implements AutoCloseable {
         }
     }
 
-    private void betweenSlices() {
+    private void betweenSlices(Runnable pause) {
         if (closed) {
             throw LedgerlineException.busy("The planner is closing. Try another coordinator.");
         }
+        pause.run();
         resources.cores().yieldToUrgent();
     }
 
