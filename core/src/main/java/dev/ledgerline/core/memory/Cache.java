@@ -1,6 +1,8 @@
 package dev.ledgerline.core.memory;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Policy;
+import dev.ledgerline.core.platform.Platform;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -18,8 +20,10 @@ public final class Cache {
 
     private final long capacityBytes;
     private final com.github.benmanes.caffeine.cache.Cache<Object, Entry> entries;
+    private final Shelter shelter;
+    private final SharedLoads loads;
 
-    public Cache(long capacityBytes) {
+    public Cache(long capacityBytes, Platform platform) {
         this.capacityBytes = capacityBytes;
         // Evicting on the caller keeps the bound tight and needs no thread.
         this.entries = Caffeine.newBuilder()
@@ -28,6 +32,18 @@ public final class Cache {
                 .weigher((Object key, Entry entry) -> entry.bytes())
                 .recordStats()
                 .build();
+        this.loads = new SharedLoads(platform);
+        this.shelter = new Shelter(capacityBytes / 2, platform, new Shelter.Neighbour() {
+            @Override
+            public void shelterHas(long bytes) {
+                eviction().setMaximum(capacityBytes - bytes);
+            }
+
+            @Override
+            public void take(Object key, Object value, long bytes) {
+                put(key, value, bytes);
+            }
+        });
     }
 
     /** Loads outside any lock, so {@code load} may call the store; two threads that miss together both load. */
@@ -39,6 +55,31 @@ public final class Cache {
         T loaded = load.get();
         put(key, loaded, bytes.applyAsLong(loaded));
         return loaded;
+    }
+
+    /**
+     * Like {@link #get}, for a value that takes long to load and that many requests need from the moment it exists.
+     * Threads that miss together share one load, and such values may take half of the cache while they are in use.
+     */
+    public <T> T getCostly(Object key, Supplier<T> load, ToLongFunction<T> bytes) {
+        T cached = peekCostly(key);
+        return cached != null ? cached : loads.get(key, () -> loadCostly(key, load, bytes));
+    }
+
+    private <T> T loadCostly(Object key, Supplier<T> load, ToLongFunction<T> bytes) {
+        T justLoaded = peekCostly(key);
+        if (justLoaded != null) {
+            return justLoaded;
+        }
+        T loaded = load.get();
+        shelter.add(key, loaded, bytes.applyAsLong(loaded) + ENTRY_OVERHEAD_BYTES);
+        return loaded;
+    }
+
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+    private <T> @Nullable T peekCostly(Object key) {
+        T sheltered = (T) shelter.use(key);
+        return sheltered != null ? sheltered : peek(key);
     }
 
     /** The cached value, or null. */
@@ -60,15 +101,18 @@ public final class Cache {
     }
 
     public void remove(Object key) {
+        shelter.removeIf(key::equals);
         entries.invalidate(key);
     }
 
     /** Visits every key, so keep it for rare events. */
     public void removeIf(Predicate<Object> keys) {
+        shelter.removeIf(keys);
         entries.asMap().keySet().removeIf(keys);
     }
 
     public void clear() {
+        shelter.removeIf(key -> true);
         entries.invalidateAll();
     }
 
@@ -77,7 +121,11 @@ public final class Cache {
     }
 
     public long usedBytes() {
-        return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+        return eviction().weightedSize().orElseThrow() + shelter.usedBytes();
+    }
+
+    private Policy.Eviction<Object, Entry> eviction() {
+        return entries.policy().eviction().orElseThrow();
     }
 
     public long hits() {

@@ -30,7 +30,7 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
 
         /** Through the cache. Nobody may change it. */
         public RoaringBitmap load(Storage storage) {
-            return storage.resources().cache().get(this, () -> read(storage), RoaringBitmap::getLongSizeInBytes);
+            return storage.resources().cache().getCostly(this, () -> read(storage), RoaringBitmap::getLongSizeInBytes);
         }
 
         /** Reads the bitmap from the store, past the cache. */
