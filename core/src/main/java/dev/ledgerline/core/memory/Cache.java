@@ -3,7 +3,6 @@ package dev.ledgerline.core.memory;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import dev.ledgerline.core.platform.Platform;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -100,19 +99,13 @@ public final class Cache {
         entries.put(key, new Entry(value, (int) Math.min(Integer.MAX_VALUE, bytes + ENTRY_OVERHEAD_BYTES)));
     }
 
+    /** Undoes a {@link #put}. */
     public void remove(Object key) {
-        shelter.removeIf(key::equals);
         entries.invalidate(key);
     }
 
-    /** Visits every key, so keep it for rare events. */
-    public void removeIf(Predicate<Object> keys) {
-        shelter.removeIf(keys);
-        entries.asMap().keySet().removeIf(keys);
-    }
-
     public void clear() {
-        shelter.removeIf(key -> true);
+        shelter.clear();
         entries.invalidateAll();
     }
 

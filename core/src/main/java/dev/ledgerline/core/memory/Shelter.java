@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,10 +81,9 @@ final class Shelter {
         neighbour.shelterHas(kept);
     }
 
-    synchronized void removeIf(Predicate<Object> keys) {
-        if (guests.keySet().removeIf(keys)) {
-            neighbour.shelterHas(usedBytes());
-        }
+    synchronized void clear() {
+        guests.clear();
+        neighbour.shelterHas(0);
     }
 
     long usedBytes() {

@@ -44,7 +44,12 @@ public record Resources(
         long budget = Math.min(counted * 5 / 9, BUFFERS_FIRST_BYTES + counted * 2 / 5);
         Allowance replays = new Allowance("reads of older versions", counted / 8, platform);
         return new Resources(
-                platform, cores, new MemoryBudget(budget, platform), new Cache(counted - budget, platform), replays, disk);
+                platform,
+                cores,
+                new MemoryBudget(budget, platform),
+                new Cache(counted - budget, platform),
+                replays,
+                disk);
     }
 
     private static Cores coresFor(long heapBytes) {

@@ -3,17 +3,20 @@ package dev.ledgerline.core.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.table.ManualClock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CacheTest {
-    private final Cache cache = new Cache(1 << 20, Platform.system());
+    private final ManualClock clock = new ManualClock(1);
+    private final Cache cache = new Cache(1 << 20, clock);
 
     @Test
     void itNeverHoldsMoreThanItsCapacity() {
@@ -40,6 +43,40 @@ class CacheTest {
         }
 
         assertThat(loads).hasValue(10);
+    }
+
+    @Test
+    void largeValuesTakeHalfAtMostAndTheLeastRecentlyUsedGoesFirst() {
+        var loads = new AtomicInteger();
+        useSmallValues(30);
+
+        for (int newcomer = 0; newcomer < 20; newcomer++) {
+            cache.getCostly("steady", () -> new byte[200_000 + loads.incrementAndGet()], bytes -> bytes.length);
+            clock.advance(Duration.ofMillis(1));
+            cache.getCostly("large " + newcomer, () -> new byte[200_000], bytes -> bytes.length);
+            clock.advance(Duration.ofMillis(1));
+            assertThat(cache.usedBytes()).isLessThanOrEqualTo(cache.capacityBytes());
+        }
+
+        assertThat(loads).hasValue(1);
+        assertThat(smallValuesKept()).isGreaterThan(400);
+    }
+
+    @Test
+    void aLargeValueThatIsNoLongerUsedGivesItsRoomBack() {
+        useSmallValues(30);
+        cache.getCostly("old", () -> new byte[500_000], bytes -> bytes.length);
+        assertThat(smallValuesKept()).isLessThan(500);
+
+        clock.advance(Duration.ofMinutes(1));
+        cache.getCostly("new", () -> new byte[1000], bytes -> bytes.length);
+        useSmallValues(30);
+
+        assertThat(smallValuesKept()).isGreaterThan(800);
+    }
+
+    private long smallValuesKept() {
+        return IntStream.range(0, 1000).filter(key -> cache.glance(key) != null).count();
     }
 
     private void useSmallValues(int rounds) {
