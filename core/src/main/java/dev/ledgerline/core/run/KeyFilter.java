@@ -25,9 +25,8 @@ final class KeyFilter implements Retained {
     }
 
     static KeyFilter of(long[] hashes, int count) {
-        int buckets = Layout.groups(count * BITS_PER_KEY, BUCKET_BYTES * Byte.SIZE);
-        byte[] bytes = new byte[buckets * BUCKET_BYTES];
-        KeyFilter filter = new KeyFilter(bytes, 0, buckets);
+        byte[] bytes = new byte[bytesFor(count)];
+        KeyFilter filter = new KeyFilter(bytes, 0, bytes.length / BUCKET_BYTES);
         for (int i = 0; i < count; i++) {
             for (int word = 0, at = filter.bucket(hashes[i]); word < BUCKET_WORDS; word++, at += Long.BYTES) {
                 LittleEndian.putLong(bytes, at, LittleEndian.getLong(bytes, at) | bits(hashes[i], word));
@@ -46,8 +45,24 @@ final class KeyFilter implements Retained {
         return new KeyFilter(Arrays.copyOfRange(in.bytes, in.position, in.limit), 0, over(in).buckets);
     }
 
+    /** The size of a filter over so many paths of one segment. */
+    static int bytesFor(int keys) {
+        return Layout.groups(keys * BITS_PER_KEY, BUCKET_BYTES * Byte.SIZE) * BUCKET_BYTES;
+    }
+
+    int bytes() {
+        return buckets * BUCKET_BYTES;
+    }
+
+    int checksum(int offset, int length) {
+        return Layout.checksum(bytes, start + offset, length);
+    }
+
     boolean mayContain(long hash) {
-        int bucket = bucket(hash);
+        return bucketMayContain(bytes, bucket(hash), hash);
+    }
+
+    static boolean bucketMayContain(byte[] bytes, int bucket, long hash) {
         long absent = 0;
         for (int word = 0; word < BUCKET_WORDS; word++) {
             absent |= bits(hash, word) & ~LittleEndian.getLong(bytes, bucket + word * Long.BYTES);
@@ -55,9 +70,13 @@ final class KeyFilter implements Retained {
         return absent == 0;
     }
 
-    /** The top 16 bits of the hash choose the bucket; the other 48 choose its bits. */
     private int bucket(long hash) {
-        return start + (int) (((hash >>> 48) * buckets) >>> 16) * BUCKET_BYTES;
+        return start + bucketOffset(hash, bytes());
+    }
+
+    /** The top 16 bits of the hash choose the bucket; the other 48 choose its bits. */
+    static int bucketOffset(long hash, int filterBytes) {
+        return (int) (((hash >>> 48) * (filterBytes / BUCKET_BYTES)) >>> 16) * BUCKET_BYTES;
     }
 
     private static long bits(long hash, int word) {
@@ -71,6 +90,6 @@ final class KeyFilter implements Retained {
     }
 
     void writeTo(ByteSink out) {
-        out.write(bytes, start, buckets * BUCKET_BYTES);
+        out.write(bytes, start, bytes());
     }
 }

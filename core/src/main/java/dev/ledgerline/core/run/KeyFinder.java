@@ -19,18 +19,26 @@ final class KeyFinder {
     private final BytesVector keys;
     private final long[] hashes;
     private final Hits hits;
+    private final boolean bySlices;
     private @Nullable EntryCursor cursor;
     private @Nullable SectionReader filterReader;
+    private @Nullable ByteSink sliceBuffer;
 
-    KeyFinder(Run run, KeyBatch keys, Hits hits) {
+    KeyFinder(Run run, KeyBatch keys, Hits hits, boolean bySlices) {
         this.run = run;
         this.keys = keys.paths();
         this.hashes = keys.hashes();
         this.hits = hits;
+        this.bySlices = bySlices;
     }
 
     void searchPart(int index, int from, int to) {
-        PartFilters kept = Part.keptFilters(run.object(index), hashes[from] % PROBES_PER_USE == 0);
+        boolean isUse = hashes[from] % PROBES_PER_USE == 0;
+        if (bySlices && to - from <= KeyZones.FEW_KEYS) {
+            searchSlices(index, isUse, from, to);
+            return;
+        }
+        PartFilters kept = bySlices ? null : Part.keptFilters(run.object(index), isUse);
         if (kept == null || to - from > KeyZones.FEW_KEYS) {
             searchSegments(run.part(index), kept, from, to);
             return;
@@ -39,6 +47,23 @@ final class KeyFinder {
             if (kept.mayContain(keys, key, hashes[key])) {
                 Part part = run.part(index);
                 lookUp(part, part.segments().zoneOf(keys.data, keys.starts[key], keys.lengths[key]), key);
+            }
+        }
+    }
+
+    private void searchSlices(int index, boolean isUse, int from, int to) {
+        RunObject object = run.object(index);
+        FilterSlices kept = Part.keptFilterSlices(object, isUse);
+        FilterSlices slices = kept == null ? run.part(index).filterSlices() : kept;
+        for (int key = from; key < to; key++) {
+            if (!slices.rulesOut(object, keys, key, hashes[key], sliceBuffer())) {
+                Part part = run.part(index);
+                int segment = part.segments().zoneOf(keys.data, keys.starts[key], keys.lengths[key]);
+                KeyFilter filter = part.passingFilter(segment, filterReader());
+                slices.note(segment, filter);
+                if (filter.mayContain(hashes[key])) {
+                    lookUp(part, segment, key);
+                }
             }
         }
     }
@@ -64,7 +89,7 @@ final class KeyFinder {
      */
     private boolean isToBeKept(Part part, long hash) {
         int odds = READS_PER_KEPT_FILTER * part.segments().zones();
-        return run.ref().isInline() || Hashes.fold(hash + part.firstRow()) % odds == 0;
+        return run.ref().isInline() || (!bySlices && Hashes.fold(hash + part.firstRow()) % odds == 0);
     }
 
     private void lookUp(Part part, int segment, int key) {
@@ -104,6 +129,13 @@ final class KeyFinder {
             filterReader = new SectionReader(0);
         }
         return filterReader;
+    }
+
+    private ByteSink sliceBuffer() {
+        if (sliceBuffer == null) {
+            sliceBuffer = new ByteSink(0);
+        }
+        return sliceBuffer;
     }
 
     private EntryCursor cursor() {

@@ -151,6 +151,15 @@ public final class Part {
         return (PartFilters) part.kept(PartSections.filter(0), isUse);
     }
 
+    FilterSlices filterSlices() {
+        return object.keep(RunObject.FILTER_SLICES, () -> new FilterSlices(footer));
+    }
+
+    /** Like {@link #keptFilters}, for {@link #filterSlices}. */
+    static @Nullable FilterSlices keptFilterSlices(RunObject part, boolean isUse) {
+        return (FilterSlices) part.kept(RunObject.FILTER_SLICES, isUse);
+    }
+
     /** A filter that lies in the reader's buffer, and is valid until its next use. */
     KeyFilter passingFilter(int segment, SectionReader reader) {
         return object.decode(footer, PartSections.filter(segment), reader, KeyFilter::over);

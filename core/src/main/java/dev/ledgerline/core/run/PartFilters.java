@@ -8,24 +8,16 @@ import java.util.Arrays;
  */
 final class PartFilters implements Retained {
     private final KeyFilter[] filters;
-    /** How many bytes all paths of the part start with. */
-    private final int shared;
-    /** The next eight bytes of each segment's first path. */
-    private final long[] heads;
-
+    private final SegmentHeads heads;
     private final long bytes;
 
     PartFilters(KeyFilter[] filters, KeyZones segments) {
-        BytesVector firsts = segments.paths();
-        int last = filters.length;
         this.filters = filters;
-        this.shared = ShortBytes.sharedPrefix(
-                firsts.data, firsts.start(0), firsts.length(0), firsts.data, firsts.start(last), firsts.length(last));
-        this.heads = new long[filters.length];
-        Arrays.setAll(heads, segment -> head(firsts, segment));
-        this.bytes = 80
+        this.heads = new SegmentHeads(segments);
+        this.bytes = 48
+                + heads.retainedBytes()
                 + Arrays.stream(filters)
-                        .mapToLong(filter -> 12 + filter.retainedBytes())
+                        .mapToLong(filter -> 4 + filter.retainedBytes())
                         .sum();
     }
 
@@ -38,25 +30,17 @@ final class PartFilters implements Retained {
         if (filters.length == 1) {
             return filters[0].mayContain(hash);
         }
-        if (keys.length(key) < shared) {
+        if (heads.isTooShort(keys, key)) {
             return false;
         }
-        long head = head(keys, key);
-        int segment = 0;
-        for (int later = 1; later < heads.length; later++) {
-            segment += heads[later] <= head ? 1 : 0;
-        }
-        // Where eight bytes do not tell a path from a segment's first, it may lie in the segment before.
+        long head = heads.head(keys, key);
+        int segment = heads.lastSegmentFor(head);
         while (!filters[segment].mayContain(hash)) {
-            if (segment == 0 || heads[segment--] != head) {
+            if (!heads.mayLieBefore(segment--, head)) {
                 return false;
             }
         }
         return true;
-    }
-
-    private long head(BytesVector paths, int index) {
-        return ShortBytes.head(paths.data, paths.start(index) + shared, paths.length(index) - shared);
     }
 
     @Override

@@ -11,6 +11,8 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
     /** The footer's number among the things kept; sections count from 0. */
     static final int FOOTER = -1;
 
+    static final int FILTER_SLICES = -2;
+
     final RunId run;
     final int part;
 
@@ -51,6 +53,11 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
 
     /** What is kept under this number, without loading it. Only a use helps it to stay. */
     abstract @Nullable Retained kept(int number, boolean isUse);
+
+    /** The size of the cache that keeps things, or 0 if there is none. */
+    long cacheBytes() {
+        return 0;
+    }
 
     final CorruptException corrupt(String problem) {
         return new CorruptException(name(), problem);

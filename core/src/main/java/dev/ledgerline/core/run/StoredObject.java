@@ -112,6 +112,11 @@ final class StoredObject extends RunObject {
         return cache == null ? null : isUse ? cache.peek(key(number)) : cache.glance(key(number));
     }
 
+    @Override
+    long cacheBytes() {
+        return cache == null ? super.cacheBytes() : cache.capacityBytes();
+    }
+
     private Key key(int number) {
         return new Key(run.high(), run.low(), part, number, location);
     }
