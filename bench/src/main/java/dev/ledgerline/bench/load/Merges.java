@@ -98,13 +98,13 @@ final class Merges {
     }
 
     /** Waits for as long as results keep coming, and returns the tasks that still lack one. */
-    private static int[] lostTasks(MergeClient merge) {
+    private int[] lostTasks(MergeClient merge) {
         List<Integer> missing = merge.describe().missingTasks();
-        long idlePolls = 0;
-        while (!missing.isEmpty() && idlePolls < PATIENCE.dividedBy(POLL)) {
+        long lastResultMicros = session.nowMicros();
+        while (!missing.isEmpty() && session.nowMicros() - lastResultMicros < PATIENCE.toMillis() * 1_000) {
             Threads.sleep(POLL);
             List<Integer> now = merge.describe().missingTasks();
-            idlePolls = now.size() < missing.size() ? 0 : idlePolls + 1;
+            lastResultMicros = now.size() < missing.size() ? session.nowMicros() : lastResultMicros;
             missing = now;
         }
         return missing.stream().mapToInt(Integer::intValue).toArray();
