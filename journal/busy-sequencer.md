@@ -65,4 +65,4 @@ One run each, all with three merges of 2M files under 500 commits a second. Othe
 | fewer runs asked, dead rows first, 283 waiting commits | the same | 11, 15, 34 s | 1.4, 4.2 s | 23 to 36%, and 29 to 81% |
 
 Each waiting commit holds a thread, and a thread costs 0.24 MiB outside the heap. With 283 of them a coordinator peaked at 1,001 MiB, too close to its limit.
-So there are now about 180, and on S3 the heap is 24 MiB smaller. [Scale](scale.md) has the runs with that and with shared dead rows.
+So there are now about 180, and on S3 the heap is 24 MiB smaller. [The run on 1,000 machines](thousand-machines.md) was made with that, and with shared dead rows.

@@ -51,7 +51,7 @@ At 46 bytes a stored row, 600M files and their dead rows take some 37 GB.
 ## Measurements
 
 No figures were kept for the single changes, so **what previews, recent entries and parallel reads each gain is not known**. The other ways above were not built.
-[Scale](scale.md) has the runs of all together. The figures below are of be2e8a4, and cover restarts and the cap.
+[The run on 1,000 machines](thousand-machines.md) had all together. The figures below are of be2e8a4, and cover restarts and the cap.
 
 `synth --files 10M --columns 12` gave 13.5M stored rows in 1.7 GB. MinIO 2025-01-20 ran on loopback on four cores of an AMD EPYC, and one coordinator of 1 GiB on four others, with no commits.
 As soon as `/health` answered, it got a plan for one `shipment_id`, and once it was warm 100 more, of about 105 files each. Everything fitted in the page cache, and a request to this store costs

@@ -1,5 +1,7 @@
 # Load on S3, and on many machines
 
+These were the first runs. [600M files on 1,000 machines](thousand-machines.md) has the later ones, with the changes that these led to.
+
 ## The machines
 
 Virtual machines with AMD EPYC cores that differ by up to a factor of two, joined by tunnels that use those cores, with a round trip of 2 to 4 ms.
@@ -153,10 +155,11 @@ Forty conditional PUTs of 7 KB with `curl`, while others asked for the same key:
 
 Wider probes take more of those locks, and the narrow ones were not tried on four nodes.
 
-## Open problems
+## Open problems at the time
 
 - **A cold coordinator cannot take the full load.** With an empty disk, eight at once needed 107 to 136 s for the paths and four indexes. With the indexes kept, they needed
   46 to 67 s for the paths, since the cache of S3 ranges does not outlive its process. New JVMs then need another minute at 500 commits a second.
+  Paths have since been made to [outlive it](local-disk.md).
 - **A restore of scattered removes is slow on S3.** It copies statistics from every part that holds a removed file, 256 KiB at a time. The second reset had about 30,000 such files
   and was fetching 35 MB a second. It also ran without the guessed reading ahead, which may have made it slower than the first.
 - **A plan costs about 15 ms of CPU** on these machines. It was not profiled there.
