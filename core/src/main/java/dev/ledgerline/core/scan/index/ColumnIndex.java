@@ -13,15 +13,14 @@ public final class ColumnIndex {
     final Stem stem;
     final int seal;
     final Page root;
-    /** A small index has too few pages for this to save much. */
     final @Nullable RepeatedPages repeated;
 
-    private ColumnIndex(IndexKey key, Stem stem, CacheFile file) {
+    private ColumnIndex(IndexKey key, Stem stem, CacheFile file, long cacheBytes) {
         this.key = key;
         this.file = file;
         this.stem = stem;
         this.seal = sealOf(key);
-        this.repeated = file.size() > 64L * RepeatedPages.MOST_BYTES ? new RepeatedPages() : null;
+        this.repeated = RepeatedPages.suit(file.size(), cacheBytes) ? new RepeatedPages() : null;
         this.root = new Page(key.streams().newIntervals());
     }
 
@@ -31,8 +30,8 @@ public final class ColumnIndex {
     }
 
     /** Null, with the file deleted, if it is cut short or damaged. */
-    static @Nullable ColumnIndex open(IndexKey key, Stem stem, CacheFile file) {
-        ColumnIndex index = new ColumnIndex(key, stem, file);
+    static @Nullable ColumnIndex open(IndexKey key, Stem stem, CacheFile file, long cacheBytes) {
+        ColumnIndex index = new ColumnIndex(key, stem, file, cacheBytes);
         if (index.readRoot()) {
             return index;
         }

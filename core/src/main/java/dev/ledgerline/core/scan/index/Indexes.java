@@ -32,7 +32,7 @@ public final class Indexes {
             return index;
         }
         CacheFile file = resources.disk().findCacheFile(key.fileName());
-        index = file == null ? null : ColumnIndex.open(key, Stem.of(streams, section.run()), file);
+        index = file == null ? null : ColumnIndex.open(key, Stem.of(streams, section.run()), file, cacheBytes());
         if (index != null) {
             workingSet.noteUse(index.file);
             resources.cache().put(key, index, index.retainedBytes());
@@ -69,7 +69,7 @@ public final class Indexes {
             BatchWriter writer = new BatchWriter(key, draft, batch, betweenSlices);
             if (new IndexBuilder(section, key, writer, batch, betweenSlices).build()) {
                 ColumnIndex scattered = writer.batches() > Regrouper.MOST_TOLERATED_BATCHES
-                        ? ColumnIndex.open(key, Stem.of(streams, section.run()), draft)
+                        ? ColumnIndex.open(key, Stem.of(streams, section.run()), draft, cacheBytes())
                         : null;
                 boolean improved = scattered != null
                         && new Regrouper(scattered, batch, betweenSlices)
@@ -83,6 +83,10 @@ public final class Indexes {
                 }
             }
         }
+    }
+
+    private long cacheBytes() {
+        return resources.cache().capacityBytes();
     }
 
     private CacheFile newFile(IndexKey key) {

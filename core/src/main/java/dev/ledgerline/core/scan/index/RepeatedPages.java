@@ -14,6 +14,9 @@ final class RepeatedPages {
 
     static final int MOST_BYTES = 2 * LONGEST_BYTES + 256;
 
+    /** A smaller cache needs the room for dead rows and page indexes, which cost far more to read again. */
+    private static final long SMALLEST_CACHE_BYTES = 128L << 20;
+
     @SuppressWarnings("ArrayRecordComponent")
     private record Kept(long offset, byte[] bytes) {}
 
@@ -21,6 +24,11 @@ final class RepeatedPages {
     private int reads;
     private @Nullable Kept branch;
     private @Nullable Kept leaf;
+
+    /** A small index has too few pages for this to save much. */
+    static boolean suit(long indexBytes, long cacheBytes) {
+        return indexBytes > 64L * MOST_BYTES && cacheBytes >= SMALLEST_CACHE_BYTES;
+    }
 
     /** Returns false unless it has just this range. */
     boolean read(boolean isLeaf, long offset, byte[] into, int length) {

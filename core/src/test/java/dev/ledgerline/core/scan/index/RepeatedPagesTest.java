@@ -18,6 +18,13 @@ class RepeatedPagesTest {
         assertThat(pages.read(true, 1, new byte[2], 2)).isFalse();
     }
 
+    @Test
+    void onlyLargeIndexesInALargeCacheKeepPages() {
+        assertThat(RepeatedPages.suit(10 << 20, 200 << 20)).isTrue();
+        assertThat(RepeatedPages.suit(100 << 10, 200 << 20)).isFalse();
+        assertThat(RepeatedPages.suit(10 << 20, 30 << 20)).isFalse();
+    }
+
     private boolean read(boolean isLeaf, int offset) {
         byte[] bytes = new byte[1];
         if (pages.read(isLeaf, offset, bytes, 1)) {
