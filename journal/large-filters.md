@@ -36,10 +36,10 @@ The figures above are of the first form, which differs in nothing else.
 
 ## Against `66d9283`
 
-[Performance](../docs/performance.md#against-the-last-release) has the runs in 1 GiB. In turn, the newer build's small plans were slower in all three pairs. But commits, whose code was faster, slowed in step with them,
+[Performance](../docs/performance.md#against-the-last-release) has the runs in 1 GiB. In turn, the newer build's small plans had the higher p99 in all three pairs. But the commits' median rose and fell with the plans' in every run,
 and at once on swapped cores the newer build won both times. So that was taken for the machine.
 
-In 256 MiB the answer is less clear. The dated job for 45 s around the merge; p99 of small plans and of commits, in ms:
+**In 256 MiB there was a regression.** The dated job for 45 s around the merge; p99 of small plans and of commits, in ms:
 
 | | `66d9283` | `681d2d7` in turn, `d09c55f` at once |
 | --- | --- | --- |
@@ -50,5 +50,16 @@ In 256 MiB the answer is less clear. The dated job for 45 s around the merge; p9
 | | 649, 104 | 813, 104 |
 | | 41,255, 114; 93 plans gave up | 32,096, 121; 72 gave up |
 
-Medians were alike. The 2,845 ms are the cold start's backlog, which outlasted the warm-up. The other tails above 400 ms came mostly as a whole day's plan began during the merge, in both builds. On the slow machine this heap has no
+Medians were alike, but the newer build had the worse tail in five pairs of six. The 2,845 ms are the cold start's backlog, which outlasted the warm-up. The other tails above 400 ms came mostly as a whole day's plan began during the merge, in both builds. On the slow machine this heap has no
 processor time to spare, and no answer was wrong in any run.
+
+The cache's misses are steadier than any wait. Three builds ran at once with 25 plans a second, once. These are thousands of misses in each 10 s after the indexes were built:
+
+| build | misses |
+| --- | --- |
+| `66d9283` | 13, 13, 21, 19, 22 |
+| `96e8119` | 40, 32, 44, 36, 44 |
+| the same without an index's repeated pages | 14, 13, 30, 25, 26 |
+
+Each large index is charged 8 KB for the two pages that every search reads, about a tenth of this cache in all. Since `b39687b` they are kept only in a cache of 128 MiB or more.
+Earlier pairs at 50 plans a second, with `d09c55f`, had shown no such gap, so how much of the tail this explains is not known.
