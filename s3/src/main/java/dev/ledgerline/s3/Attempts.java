@@ -5,6 +5,7 @@ import dev.ledgerline.core.store.StoreException;
 import java.io.UncheckedIOException;
 import java.net.SocketException;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -77,8 +78,9 @@ final class Attempts {
         }
         // At the deadline the SDK aborts its HTTP client, which then throws almost anything if it was waiting for a
         // pooled connection or connecting. The server's own answer keeps its meaning, however late it comes.
-        boolean timedOut =
-                failure instanceof ApiCallAttemptTimeoutException || (isLate && !(failure instanceof S3Exception));
+        boolean timedOut = failure instanceof ApiCallAttemptTimeoutException
+                || failure instanceof CancellationException
+                || (isLate && !(failure instanceof S3Exception));
         if (!timedOut && !(failure instanceof SdkException || failure instanceof UncheckedIOException)) {
             throw failure;
         }

@@ -53,6 +53,15 @@ class AttemptsTest {
     }
 
     @Test
+    void aCancellationIsATimeoutWhateverTheClockSays() {
+        RuntimeException cancelled = new CancellationException();
+
+        assertThatThrownBy(() -> attempts.run(settings -> fail(settings, Duration.ofMillis(1), cancelled)))
+                .isInstanceOf(StoreException.class);
+        assertThat(timeoutsMillis).containsExactly(750L, 1500L, 3000L);
+    }
+
+    @Test
     void aBugBeforeTheDeadlineIsNotHidden() {
         RuntimeException bug = new NullPointerException();
 
