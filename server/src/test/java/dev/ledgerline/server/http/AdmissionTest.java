@@ -15,9 +15,11 @@ class AdmissionTest {
     @ValueSource(longs = {91, 117, 255, 696, 4000})
     void theInputBuffersOfAllConnectionsFitInWhatIsKeptFromTheCore(long heapMebibytes) {
         long heapBytes = heapMebibytes << 20;
+        Admission admission = Admission.forHeap(heapBytes);
+        long narrow = (long) admission.maxConnections() * MeteredConnection.INPUT_BYTES;
+        long wide = (long) admission.uploads().places() * MeteredConnection.WIDE_INPUT_BYTES;
 
-        assertThat((long) Admission.forHeap(heapBytes).maxConnections() * MeteredConnection.INPUT_BYTES)
-                .isLessThanOrEqualTo(Admission.reservedBytes(heapBytes));
+        assertThat(narrow + wide).isLessThanOrEqualTo(Admission.reservedBytes(heapBytes));
     }
 
     @ParameterizedTest(name = "{0} MiB")
