@@ -13,6 +13,7 @@ import dev.ledgerline.check.process.LocalCluster;
 import dev.ledgerline.check.process.ReportedUsage;
 import dev.ledgerline.check.process.RollingUpgrade;
 import dev.ledgerline.check.process.Saboteur;
+import dev.ledgerline.check.process.SavedBitmaps;
 import dev.ledgerline.check.rows.RowLoad;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,6 +55,7 @@ final class LocalCommand implements Callable<Integer> {
             Target target = cluster.target(TABLE);
             Crowd sampling = new Crowd();
             sampling.add(50, cluster::sample);
+            sampling.add(1_000, new SavedBitmaps(cluster.folderOf(TABLE), recorder)::sample);
             for (String url : target.coordinators()) {
                 sampling.add(250, new ReportedUsage(url, target.tokens().read(), recorder)::sample);
             }

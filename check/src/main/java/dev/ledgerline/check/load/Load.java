@@ -96,8 +96,10 @@ public final class Load {
             Ingester ingester = new Ingester(table, number, new Random(random.nextLong()), contested);
             crowd.add(1000L * options.writers / options.rate, ingester::step);
         }
-        crowd.add(1_500, new Merger(table, random, 2)::step);
-        crowd.add(1_500, new Merger(table, random, 7)::step);
+        if (!options.noMerges) {
+            crowd.add(1_500, new Merger(table, random, 2)::step);
+            crowd.add(1_500, new Merger(table, random, 7)::step);
+        }
     }
 
     private void addReaders(Crowd crowd) {

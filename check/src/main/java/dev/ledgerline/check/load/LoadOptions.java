@@ -22,6 +22,9 @@ public final class LoadOptions {
     @Option(names = "--retention", description = "The table's retention in seconds (${DEFAULT-VALUE}).")
     int retentionSeconds = 30;
 
+    @Option(names = "--no-merges", description = "Leave out the mergers, since an open merge hurries background work.")
+    boolean noMerges;
+
     @Option(names = "--seed", description = "Seeds the choice of operations and faults (${DEFAULT-VALUE}).")
     long seed = 1;
 
