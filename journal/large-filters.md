@@ -32,14 +32,14 @@ What is left is mostly the system call, one for each path and large run. Past 51
 
 **The first form used slices in 256 MiB too, and that was taken back.** On 60M hashed files it raised the ceiling from 290 to 468 commits a second. But in the main job, which overloaded every build on the slow machine,
 2,034 plans gave up against 1,167, and then 1,830 against 757 for `66d9283`. The guess is that 2 MB of sums, which every commit uses, push out what plans need in a cache of 30 MiB. Slices now need a cache of 128 MiB.
-The figures above are of the first form, which differs in nothing else.
+The figures above are of the first form, which differs in nothing else. `96e8119` itself took 1,196 a second against 703.
 
 ## Against `66d9283`
 
 [Performance](../docs/performance.md#against-the-last-release) has the runs in 1 GiB. In turn, the newer build's small plans had the higher p99 in all three pairs. But the commits' median rose and fell with the plans' in every run,
 and at once on swapped cores the newer build won both times. So that was taken for the machine.
 
-**In 256 MiB there was a regression.** The dated job for 45 s around the merge; p99 of small plans and of commits, in ms:
+**In 256 MiB there probably was a regression.** The dated job for 45 s around the merge; p99 of small plans and of commits, in ms:
 
 | | `66d9283` | `681d2d7` in turn, `d09c55f` at once |
 | --- | --- | --- |
@@ -63,3 +63,4 @@ The cache's misses are steadier than any wait. Three builds ran at once with 25 
 
 Each large index is charged 8 KB for the two pages that every search reads, about a tenth of this cache in all. Since `b39687b` they are kept only in a cache of 128 MiB or more.
 Earlier pairs at 50 plans a second, with `d09c55f`, had shown no such gap, so how much of the tail this explains is not known.
+A last pair at the full rate settled nothing, since the slow machine overloaded both: `b39687b` had a p99 of 57 s and 343 plans that gave up, and `66d9283` 62 s and 274.
