@@ -337,3 +337,31 @@ The other showed that **`DeadRowsTest` could not fail the build**. Its message w
 | a last commit applied twice; one commit with two versions; a wrong task that was redone | always |
 
 Reports from before this review were made without these rules.
+
+## Paced previews and shared bitmaps
+
+Each run was made once, with the store on tmpfs, on ten cores that other work shared in part. No judged run gave a wrong or stale
+answer, or lost or doubled a commit. Seeds 700,001 to 701,200 of the simulation pass on 3e25de2, and the next 1,000 on 96e8119.
+
+| Build | Store, files, MiB | Faults | Requests | Longest wait, s | Peak MiB | Broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3e25de2 | MinIO, 500,000, 256 | upgrade from 66d9283 | 52,701 | 2.0 | **260** | memory |
+| 3e25de2 | MinIO, 1M, 256; beside two other runs | 17 | 79,614 | **54.6** | **259** | memory, outage. Commits and reads were not judged: an acknowledged merge expired before a follower could read it |
+| 96e8119 and d40836b | directory, 1M, 256 | 21 | 48,468 | **4.6** | **257** | memory; outage, 8 of 3,692 waits |
+| the same | MinIO, 1M, 1,024; `--no-merges` | 19 | 65,384 | **18.0** | 928 | outage: 7 of 4,192, the longest after all three were wiped |
+| 18b1e25, smaller stacks | MinIO, 500,000, 256 | upgrade from 66d9283 | 58,121 | 2.2 | 251 | none |
+| c54cae1 without d40836b | directory, 1M, 256; seven cores | 19 | 51,348 | **4.6** | 249 | outage: 3 of 3,818 |
+| c54cae1 | MinIO, 100,000, 256; five cores, half the rate | 23 | 39,178 | **6.4** | 244 | outage: 5 of 3,952, all around the wipe of all three |
+
+Two more did not start, for want of `nft`. Two trials for finding 1 were stopped unjudged, and two runs were stopped at once for a newer build.
+
+1. **A coordinator of 256 MiB passed it after about three minutes.** Stacks (22 MiB for 224 threads), compiled code and class data
+   keep growing. A heap 11 MiB smaller left the sequencer with 77 of 78 MiB in use after full collections, and was dropped.
+   c54cae1 has the JVM touch 40 KB less of each stack, on x86 only. The margin is 5 MiB, and no process here lived longer than about five minutes.
+2. **`AttemptsTest` had lost its one case**, a cancellation before the deadline, which had come to escape untranslated. Restored and fixed in d40836b.
+3. **`AdmissionTest` left out the wide buffers of uploads.** It counts them now, and passes.
+4. **The mergers kept followers from resting**: in a traced run, 15 of 96 steps of previews rested. Hence `--no-merges`.
+   That run also had 77 loads of bitmaps, 44 threads that joined one, and no failed load, so only `CacheTest` shows a shared failure.
+
+Reading d8d3787 and 9ed23d5 found no deadlock, lost wake-up, unbounded memory or stale answer. Two costs remain. A follower that
+dies during a preview holds that lane for 10 µs a row, and idle bitmaps keep up to half of the cache until the next is loaded.
