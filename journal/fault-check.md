@@ -365,3 +365,7 @@ Two more did not start, for want of `nft`. Two trials for finding 1 were stopped
 
 Reading d8d3787 and 9ed23d5 found no deadlock, lost wake-up, unbounded memory or stale answer. Two costs remain. A follower that
 dies during a preview holds that lane for 10 µs a row, and idle bitmaps keep up to half of the cache until the next is loaded.
+
+To tell the product from its shared cores, three more runs were made on f932711 with new seeds (81001 to 81003), each on ten cores of an otherwise idle machine. With 100,000 files and partitions, on a directory and on MinIO,
+no wait passed 2.1 s, and the wipe of all three cost 1.6 s. With 2M files, 12 of 3,340 waits passed 3 s, up to 5.9; 476dd16 had four such, up to 6.5. The five that the report lists are plans, and the local disk was at its cap.
+So the longer waits of commits probably came from the shared cores. Those of plans on the larger table remain, and were not traced. [Checking](../docs/checking.md#results) has the table.
