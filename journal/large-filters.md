@@ -64,3 +64,8 @@ The cache's misses are steadier than any wait. Three builds ran at once with 25 
 Each large index is charged 8 KB for the two pages that every search reads, about a tenth of this cache in all. Since `b39687b` they are kept only in a cache of 128 MiB or more.
 Earlier pairs at 50 plans a second, with `d09c55f`, had shown no such gap, so how much of the tail this explains is not known.
 A last pair at the full rate settled nothing, since the slow machine overloaded both: `b39687b` had a p99 of 57 s and 343 plans that gave up, and `66d9283` 62 s and 274.
+
+## On S3
+
+The runs on many machines came before the slices. They were tried on MinIO on loopback, with 200M hashed files, three columns and an empty local disk (094a6fb). With 200 commits a second and no plans,
+all 18,017 answers were right, and commits had a p99 of 60 ms in 842 MiB. An earlier run also had ten plans a second from the start. Its first plans gave up after 83 s, waiting for their indexes, and the rest of its report was not kept.
