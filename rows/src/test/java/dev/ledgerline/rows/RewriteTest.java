@@ -183,6 +183,15 @@ class RewriteTest {
     }
 
     @Test
+    void optimizeStaysClearOfAnOpenMergeThatHasOutlivedItsVersion() {
+        table.openMerge(MergeRequest.of("city = 'Oslo'", 2));
+        cluster.append("t", "id,city\n21,Bern\n");
+        table.alter(new TableChange(List.of(), Duration.ZERO));
+
+        assertThat(optimize()).isEqualTo(new OptimizeReport(6, 2, 1, 2));
+    }
+
+    @Test
     void optimizeBesideAppendsAndUpsertsLosesAndRepeatsNothing() throws Exception {
         List<Callable<Object>> users = List.of(
                 () -> IntStream.range(100, 112)

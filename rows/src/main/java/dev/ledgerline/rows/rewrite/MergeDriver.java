@@ -170,8 +170,7 @@ final class MergeDriver {
     /** The outcome stands whatever happens here, and the table's next upsert or delete sweeps again. */
     private void cleanUp(MergeClient merge) {
         try {
-            MergeInfo info = Sweep.describe(table, merge.id());
-            if (info != null && info.state().equals(MergeInfo.OPEN)) {
+            if (Sweep.isOpen(table, merge.id())) {
                 merge.abandon();
             }
             Sweep.run(table, store);

@@ -1,8 +1,7 @@
 package dev.ledgerline.rows.rewrite;
 
-import dev.ledgerline.api.At;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
-import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
@@ -25,9 +24,7 @@ final class PlannedFiles {
 
     /** The files that no merge which is open at this moment has planned. */
     List<DataFile> without(List<DataFile> files) {
-        List<MergeInfo> open = table.merges().stream()
-                .filter(merge -> merge.state().equals(MergeInfo.OPEN))
-                .toList();
+        List<MergeInfo> open = table.merges();
         byMerge.keySet().retainAll(open.stream().map(MergeInfo::id).toList());
         open.forEach(merge -> byMerge.computeIfAbsent(merge.id(), id -> hashesOf(merge)));
         return files.stream()
@@ -36,10 +33,18 @@ final class PlannedFiles {
                 .toList();
     }
 
-    private RoaringBitmap hashesOf(MergeInfo merge) {
+    /** A merge's tasks can be read for as long as it is open, while the version that it read may expire. */
+    RoaringBitmap hashesOf(MergeInfo merge) {
         RoaringBitmap hashes = new RoaringBitmap();
-        try (Plan plan = table.plan(PlanRequest.where(merge.where()).at(At.version(merge.readVersion())))) {
-            plan.forEach(file -> hashes.add(file.path().hashCode()));
+        for (int task = 0; task < merge.tasks(); task++) {
+            try (Plan plan = table.merge(merge.id()).task(task, false)) {
+                plan.forEach(file -> hashes.add(file.path().hashCode()));
+            } catch (LedgerlineException e) {
+                if (Sweep.isOpen(table, merge.id())) {
+                    throw e;
+                }
+                return new RoaringBitmap();
+            }
         }
         return hashes;
     }

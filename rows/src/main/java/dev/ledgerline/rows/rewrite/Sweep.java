@@ -56,6 +56,11 @@ final class Sweep {
         store.delete(notes);
     }
 
+    static boolean isOpen(TableClient table, String merge) {
+        MergeInfo info = describe(table, merge);
+        return info != null && info.state().equals(MergeInfo.OPEN);
+    }
+
     /** Null if the merge was abandoned, or committed so long ago that the coordinators have forgotten it. */
     static @Nullable MergeInfo describe(TableClient table, String merge) {
         try {

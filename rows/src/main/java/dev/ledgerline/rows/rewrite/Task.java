@@ -89,8 +89,7 @@ public final class Task {
             TableInfo read = table.describe(At.version(info.readVersion()));
             run(table, read, info, Work.of(Objects.requireNonNull(lease.work())), lease.task());
         } catch (LedgerlineException e) {
-            MergeInfo now = Sweep.describe(table, lease.id());
-            if (now == null || !now.state().equals(MergeInfo.OPEN)) {
+            if (!Sweep.isOpen(table, lease.id())) {
                 return; // Others finished first, and the source has been swept away.
             }
             Staging staging = new Staging(new TableFolder(table.describe().location()).store(), info.id());
