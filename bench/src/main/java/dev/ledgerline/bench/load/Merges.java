@@ -11,6 +11,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -97,14 +100,18 @@ final class Merges {
         Threads.forEach("merge-worker", tasks.length, tasks.length, task -> worker.carryOut(index, merge, tasks[task]));
     }
 
-    /** Waits for as long as results keep coming, and returns the tasks that still lack one. */
     private int[] lostTasks(MergeClient merge) {
-        List<Integer> missing = merge.describe().missingTasks();
-        long lastResultMicros = session.nowMicros();
-        while (!missing.isEmpty() && session.nowMicros() - lastResultMicros < PATIENCE.toMillis() * 1_000) {
-            Threads.sleep(POLL);
-            List<Integer> now = merge.describe().missingTasks();
-            lastResultMicros = now.size() < missing.size() ? session.nowMicros() : lastResultMicros;
+        return lostTasks(() -> merge.describe().missingTasks(), session::nowMicros, Threads::sleep);
+    }
+
+    /** Waits for as long as results keep coming, and returns the tasks that still lack one. */
+    static int[] lostTasks(Supplier<List<Integer>> missingTasks, LongSupplier micros, Consumer<Duration> sleep) {
+        List<Integer> missing = missingTasks.get();
+        long lastResultMicros = micros.getAsLong();
+        while (!missing.isEmpty() && micros.getAsLong() - lastResultMicros < PATIENCE.toMillis() * 1_000) {
+            sleep.accept(POLL);
+            List<Integer> now = missingTasks.get();
+            lastResultMicros = now.size() < missing.size() ? micros.getAsLong() : lastResultMicros;
             missing = now;
         }
         return missing.stream().mapToInt(Integer::intValue).toArray();
