@@ -5,6 +5,7 @@ import static dev.ledgerline.s3.CachedObject.chunkOf;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.ledgerline.core.platform.Daemons;
 import dev.ledgerline.core.platform.WaitingThreads;
 import dev.ledgerline.core.store.CacheFile;
 import dev.ledgerline.core.store.LocalDisk;
@@ -73,7 +74,7 @@ final class RangeCache {
                 30,
                 TimeUnit.SECONDS,
                 new ArrayBlockingQueue<>(16 * READ_AHEAD_THREADS),
-                RangeCache::newReader,
+                job -> Daemons.named("read-ahead", job),
                 new ThreadPoolExecutor.DiscardPolicy());
         this.readers.allowCoreThreadTimeOut(true);
     }
@@ -232,11 +233,5 @@ final class RangeCache {
             }
         }
         return true;
-    }
-
-    private static Thread newReader(Runnable job) {
-        Thread thread = new Thread(job, "ledgerline-read-ahead");
-        thread.setDaemon(true);
-        return thread;
     }
 }

@@ -1,5 +1,6 @@
 package dev.ledgerline.server;
 
+import dev.ledgerline.core.platform.Daemons;
 import java.time.Duration;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -10,11 +11,8 @@ import org.slf4j.LoggerFactory;
 final class Ticker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
 
-    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(0, job -> {
-        Thread thread = new Thread(job, "ticker");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private final ScheduledThreadPoolExecutor timer =
+            new ScheduledThreadPoolExecutor(0, job -> Daemons.named("ticker", job));
 
     void every(Duration period, Runnable chore) {
         timer.setCorePoolSize(timer.getCorePoolSize() + 1);

@@ -37,7 +37,7 @@ final class PooledCores implements Cores {
             throw new IllegalArgumentException("A pool needs at least one thread.");
         }
         for (int i = 0; i < count; i++) {
-            threads.add(daemon("core-" + i, this::serve));
+            threads.add(Daemons.named("core-" + i, this::serve));
         }
         threads.forEach(Thread::start);
     }
@@ -172,12 +172,6 @@ final class PooledCores implements Cores {
     }
 
     private static ThreadPoolExecutor executor(String name, int kept, int most, BlockingQueue<Runnable> queue) {
-        return new ThreadPoolExecutor(kept, most, 60, TimeUnit.SECONDS, queue, job -> daemon(name, job));
-    }
-
-    static Thread daemon(String name, Runnable job) {
-        Thread thread = new Thread(job, "ledgerline-" + name);
-        thread.setDaemon(true);
-        return thread;
+        return new ThreadPoolExecutor(kept, most, 60, TimeUnit.SECONDS, queue, job -> Daemons.named(name, job));
     }
 }

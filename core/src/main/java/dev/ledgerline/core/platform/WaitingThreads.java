@@ -13,7 +13,7 @@ public final class WaitingThreads {
 
     public WaitingThreads(String name, int count) {
         threads = new ThreadPoolExecutor(
-                count, count, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), job -> PooledCores.daemon(name, job));
+                count, count, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), job -> Daemons.named(name, job));
         threads.allowCoreThreadTimeOut(true);
     }
 

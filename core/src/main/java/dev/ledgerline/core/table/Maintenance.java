@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.platform.Daemons;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.upkeep.Compactor.Lane;
@@ -122,8 +123,7 @@ public final class Maintenance implements AutoCloseable {
 
     /** Repeats {@code round}, pausing whenever it found no work. */
     private void loop(String name, Duration pause, BooleanSupplier round) {
-        Thread thread = new Thread(() -> repeat(pause, round), "ledgerline-" + name);
-        thread.setDaemon(true);
+        Thread thread = Daemons.named(name, () -> repeat(pause, round));
         threads.add(thread);
         thread.start();
     }
