@@ -146,11 +146,7 @@ class RewriteTest {
         cluster.store("t").delete(List.of(lost));
         Future<?> delete =
                 threads.submit(() -> cluster.rows.delete("t", "id + 0 >= 0", new RewriteOptions(false, 1, true, null)));
-        Optional<Lease> lease = Optional.empty();
-        while (lease.isEmpty() && !delete.isDone()) {
-            lease = cluster.client.lease();
-        }
-        Lease task = lease.orElseThrow();
+        Lease task = leaseFrom(delete);
 
         for (int attempt = 0; attempt < 3; attempt++) {
             assertThatThrownBy(() -> Task.carryOut(cluster.client, task)).hasMessageContaining(lost);
@@ -158,6 +154,21 @@ class RewriteTest {
 
         assertThatThrownBy(delete::get).hasMessageContaining("three times").hasMessageContaining(lost);
         assertThat(table.describe().version()).isEqualTo(3);
+    }
+
+    @Test
+    void aWorkerCarriesOutTheTaskOfAMergeThatHasOutlivedItsVersion() throws Exception {
+        Future<RewriteReport> delete =
+                threads.submit(() -> cluster.rows.delete("t", "id < 3", new RewriteOptions(false, 1, true, null)));
+        Lease task = leaseFrom(delete);
+        table.alter(new TableChange(Schemas.table("note string").schema(), Duration.ZERO));
+        cluster.append("t", "id,city,note\n21,Bern,new\n");
+
+        Task.carryOut(cluster.client, task);
+
+        assertThat(delete.get().matchedRows()).isEqualTo(2);
+        assertThat(cluster.select("SELECT id, note FROM t"))
+                .containsExactly("(20, NULL)", "(21, new)", "(4, NULL)", "(9, NULL)");
     }
 
     @Test
@@ -209,6 +220,14 @@ class RewriteTest {
         assertThat(cluster.select("SELECT count(*), count(DISTINCT id), sum(kg) FROM t"))
                 .containsExactly("(17, 17, 37.0)");
         assertNothingIsLeftOver();
+    }
+
+    private Lease leaseFrom(Future<?> command) {
+        Optional<Lease> lease = Optional.empty();
+        while (lease.isEmpty() && !command.isDone()) {
+            lease = cluster.client.lease();
+        }
+        return lease.orElseThrow();
     }
 
     private void assertNothingIsLeftOver() {

@@ -87,7 +87,10 @@ final class MergeDriver {
         MergeClient merge = table.merge(opened.id());
         Staging staging = new Staging(store, opened.id());
         try {
-            staging.announce(read, work instanceof Work.Upsert upsert ? List.of(upsert.source()) : List.of());
+            staging.announce(
+                    read.id(),
+                    read.version(),
+                    work instanceof Work.Upsert upsert ? List.of(upsert.source()) : List.of());
             completeTasks(read, opened, work, staging);
             Task.Counts total = addUp(staging, opened.tasks());
             boolean changes = total.matchedRows() + total.insertedRows() > 0;

@@ -1,7 +1,6 @@
 package dev.ledgerline.rows.rewrite;
 
 import dev.ledgerline.api.Json;
-import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -39,11 +38,9 @@ final class Staging {
     }
 
     /** Lists objects for {@link Sweep}. A task does so before it stores them. */
-    void announce(TableInfo read, List<String> paths) {
+    void announce(String tableId, long readVersion, List<String> paths) {
         if (!paths.isEmpty()) {
-            put(
-                    LISTING + UUID.randomUUID(),
-                    Json.toBytes(new Listing(read.id(), read.version(), Instant.now(), paths)));
+            put(LISTING + UUID.randomUUID(), Json.toBytes(new Listing(tableId, readVersion, Instant.now(), paths)));
         }
     }
 

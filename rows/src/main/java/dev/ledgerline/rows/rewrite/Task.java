@@ -38,7 +38,8 @@ public final class Task {
 
     private final Engine engine;
     private final MergeClient merge;
-    private final TableInfo read;
+    private final String tableId;
+    private final long readVersion;
     private final TableDefinition table;
     private final TableFolder folder;
     private final Staging staging;
@@ -61,10 +62,11 @@ public final class Task {
         }
     }
 
-    private Task(Engine engine, MergeClient merge, TableInfo read) {
+    private Task(Engine engine, MergeClient merge, TableInfo read, long readVersion) {
         this.engine = engine;
         this.merge = merge;
-        this.read = read;
+        this.readVersion = readVersion;
+        tableId = read.id();
         table = read.definition();
         folder = new TableFolder(read.location());
         staging = new Staging(folder.store(), merge.id());
@@ -86,7 +88,7 @@ public final class Task {
             return;
         }
         try {
-            TableInfo read = table.describe(At.version(info.readVersion()));
+            TableInfo read = asRead(table, info);
             run(table, read, info, Work.of(Objects.requireNonNull(lease.work())), lease.task());
         } catch (LedgerlineException e) {
             if (!Sweep.isOpen(table, lease.id())) {
@@ -103,10 +105,22 @@ public final class Task {
         }
     }
 
-    /** @param read the table at the merge's read version */
+    /** A merge can outlive its version. Columns that have been added since are null in all of its files. */
+    private static TableInfo asRead(TableClient table, MergeInfo merge) {
+        try {
+            return table.describe(At.version(merge.readVersion()));
+        } catch (LedgerlineException e) {
+            if (e.code() == ErrorCode.VERSION_EXPIRED) {
+                return table.describe();
+            }
+            throw e;
+        }
+    }
+
+    /** @param read the table at the merge's read version, or at a later one if that has expired */
     static void run(TableClient table, TableInfo read, MergeInfo merge, Work work, int number) {
         try (Engine engine = Engine.open()) {
-            Task task = new Task(engine, table.merge(merge.id()), read);
+            Task task = new Task(engine, table.merge(merge.id()), read, merge.readVersion());
             if (work instanceof Work.Upsert upsert) {
                 task.upsert(upsert, number, merge.tasks());
             } else {
@@ -171,7 +185,8 @@ public final class Task {
     private long write(String select) {
         List<LocalFile> written = new FileWriter(engine, table, FileWriter.DEFAULT_FILE_BYTES).write(select);
         List<DataFile> entries = LocalFile.entries(written);
-        staging.announce(read, entries.stream().map(DataFile::path).toList());
+        staging.announce(
+                tableId, readVersion, entries.stream().map(DataFile::path).toList());
         folder.publish(written);
         added.addAll(entries);
         return Footer.rowsOf(entries);

@@ -53,7 +53,7 @@ class SweepTest {
 
     @Test
     void aFileThatASlowWorkerStoresAfterOneSweepGoesWithTheNext() {
-        new Staging(store, merge.id()).announce(table.describe(), List.of("late"));
+        new Staging(store, merge.id()).announce(table.describe().id(), 0, List.of("late"));
         merge.abandon();
         Sweep.run(table, store);
 
@@ -77,7 +77,7 @@ class SweepTest {
     }
 
     private void attempt(String id, String path) {
-        new Staging(store, id).announce(table.describe(), List.of(path));
+        new Staging(store, id).announce(table.describe().id(), 0, List.of(path));
         store.create(path, ByteBuffer.allocate(1));
     }
 }
