@@ -60,6 +60,10 @@ final class CacheFiles {
         before.stream().filter(owner -> !owners.contains(owner)).forEach(owner -> countHold(owner, -1));
     }
 
+    boolean isHeld(String owner) {
+        return holds.containsKey(owner);
+    }
+
     /** The next to go among the {@code eligible}: a spare one, unless those take no more than {@code spareBytes}. */
     @Nullable
     CacheFile victim(long spareBytes, Predicate<CacheFile> eligible) {
@@ -74,12 +78,12 @@ final class CacheFiles {
     }
 
     private void countHold(String owner, int change) {
-        EvictionOrder from = holds.containsKey(owner) ? held : spare;
+        EvictionOrder from = isHeld(owner) ? held : spare;
         EvictionOrder to = holds.merge(owner, change, (a, b) -> a + b == 0 ? null : a + b) != null ? held : spare;
         byOwner.getOrDefault(owner, Set.of()).forEach(file -> to.put(file, from.remove(file)));
     }
 
     private EvictionOrder orderOf(CacheFile file) {
-        return holds.containsKey(file.owner()) ? held : spare;
+        return isHeld(file.owner()) ? held : spare;
     }
 }

@@ -100,6 +100,10 @@ final class DiskSpace {
         cacheFiles.hold(holder, owners);
     }
 
+    synchronized boolean isHeld(String owner) {
+        return cacheFiles.isHeld(owner);
+    }
+
     /** Charges for a spill file that grows from one size to another, or refuses. */
     synchronized void growSpill(long fromBytes, long toBytes) {
         long extra = inBlocks(toBytes) - inBlocks(fromBytes);

@@ -112,6 +112,10 @@ public final class LocalDisk implements AutoCloseable {
         space.hold(holder, owners);
     }
 
+    public boolean isHeld(String owner) {
+        return space.isHeld(owner);
+    }
+
     /** Whether this much more can be held without evicting what is held already. */
     public boolean canHold(long bytes) {
         return space.canHold(bytes);

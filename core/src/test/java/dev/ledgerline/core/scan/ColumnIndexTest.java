@@ -43,6 +43,16 @@ class ColumnIndexTest {
         return run;
     }
 
+    private static void holdFiles(PlannerFixture fixture) {
+        fixture.resources
+                .disk()
+                .hold(
+                        "live",
+                        fixture.files.stream()
+                                .map(run -> run.run().ref().id().toString())
+                                .collect(Collectors.toSet()));
+    }
+
     private static RoaringBitmap select(PlannerFixture fixture, String sql) {
         return fixture.planner.select(fixture.files, fixture.where(sql)).get(0);
     }
@@ -99,11 +109,15 @@ class ColumnIndexTest {
         }
     }
 
-    @Test
-    void anIndexInUseIsNotEvictedForOneThatLeavesNoRoomForBoth() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anIndexInUseIsNotEvictedForOneThatLeavesNoRoomForBoth(boolean held) {
         try (PlannerFixture fixture =
                 new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, 5 << 20))) {
             ScatteredRun run = add(fixture, 300_000);
+            if (held) {
+                holdFiles(fixture);
+            }
             fixture.explain("id = " + NEEDLE);
             fixture.awaitIndexes();
 
@@ -113,6 +127,32 @@ class ColumnIndexTest {
 
             assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).blocksRead())
                     .isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theIndexOfARetiredRunMakesRoomForThatOfItsSuccessor(boolean prepared) {
+        try (PlannerFixture fixture =
+                new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, 5 << 20))) {
+            add(fixture, 300_000);
+            fixture.explain("id = " + NEEDLE);
+            fixture.awaitIndexes();
+            ScatteredRun successor = ScatteredRun.write(fixture.runs, 300_000, 9);
+
+            if (prepared) {
+                fixture.planner.prepare(successor.run().run(), fixture.files);
+            }
+            fixture.files.set(0, successor.run());
+            holdFiles(fixture);
+            if (!prepared) {
+                fixture.explain("id = " + NEEDLE);
+                fixture.awaitIndexes();
+            }
+
+            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).blocksRead())
+                    .isZero();
+            assertThat(select(fixture, "id = " + NEEDLE)).isEqualTo(successor.rowsOverlapping(NEEDLE, NEEDLE));
         }
     }
 

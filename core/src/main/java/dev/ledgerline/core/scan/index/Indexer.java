@@ -11,6 +11,7 @@ import dev.ledgerline.core.store.Resources;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -82,12 +83,18 @@ public final class Indexer implements AutoCloseable {
     public void prepare(Run run, List<Section> like, Runnable pause) {
         long now = resources.platform().nanoTime();
         lastUseNanos.values().removeIf(used -> now - used > INTEREST.toNanos());
+        // Chosen first, since the new indexes may displace those of the runs that this one replaces.
+        List<FacetStreams> wanted = lastUseNanos.keySet().stream()
+                .filter(streams -> like.stream().anyMatch(section -> indexes.find(section, streams) != null))
+                .toList();
+        String owner = run.ref().id().toString();
+        resources.disk().hold("indexing " + owner, Set.of(owner));
         try (Workspace workspace = new Workspace(resources.memory())) {
-            for (FacetStreams streams : lastUseNanos.keySet()) {
-                if (like.stream().anyMatch(section -> indexes.find(section, streams) != null)) {
-                    Section.of(run).forEach(section -> build(new Job(section, streams), workspace, pause));
-                }
+            for (FacetStreams streams : wanted) {
+                Section.of(run).forEach(section -> build(new Job(section, streams), workspace, pause));
             }
+        } finally {
+            resources.disk().hold("indexing " + owner, Set.of());
         }
     }
 

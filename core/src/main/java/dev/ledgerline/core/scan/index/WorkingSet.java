@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The index files that plans have used lately. On a disk too small for all that are wanted, each new index would evict
  * the one that is needed next, and no column would ever be whole. So those in use stay, and the others are not built.
- * Thread-safe.
+ * But an index of a run that the disk holds may always displace spare files, such as those of retired runs. Thread-safe.
  */
 final class WorkingSet {
     private static final Duration LATELY = Duration.ofMinutes(5);
@@ -43,6 +43,9 @@ final class WorkingSet {
         long wanted = (long) section.rows() * USUAL_BYTES_PER_ROW;
         long spare = disk.capBytes() / 8;
         long room = disk.capBytes() - (wanted > spare / 256 ? spare : spare / 2) - wanted;
+        if (disk.isHeld(section.run().ref().id().toString()) && disk.heldBytes() <= room) {
+            return true;
+        }
         if (mostUsedBytes.get() > room || lastUseNanos.size() > 2 * countedFiles) {
             count();
         }
