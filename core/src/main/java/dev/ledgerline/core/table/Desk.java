@@ -23,6 +23,7 @@ final class Desk {
     private final TableLog table;
     private final Checkpointer checkpointer;
     private final Compactor compactor;
+    private final SharedJob<Long> fullCheckpoint;
     private final Cleaner cleaner;
     private final Committer committer;
     private final MergeDesk merges;
@@ -32,6 +33,7 @@ final class Desk {
         this.table = table;
         this.checkpointer = new Checkpointer(table, maxTailBytes);
         this.compactor = new Compactor(table, planner);
+        this.fullCheckpoint = new SharedJob<>(table.storage().platform(), () -> compactor.rewriteAll(checkpointer));
         this.cleaner = new Cleaner(table, checkpointer);
         this.committer = new Committer(table, planner, checkpointer);
         this.merges = new MergeDesk(table, planner, committer);
@@ -63,7 +65,7 @@ final class Desk {
     }
 
     long checkpoint(boolean full) {
-        return full ? compactor.rewriteAll(checkpointer) : checkpointer.checkpointNow();
+        return full ? fullCheckpoint.run() : checkpointer.checkpointNow();
     }
 
     Checkpointer checkpointer() {

@@ -52,6 +52,7 @@ public final class Table {
     private final Chronicle chronicle;
     private final CompactionLeases compactionLeases;
     private final LeaseGate leaseGate;
+    private final SharedJob<VerifyReport> verification;
 
     Table(Store root, String name, Resources resources, Planner planner, Peers peers, LongSupplier maxTailBytes) {
         this.table = TableLog.open(root, name, resources);
@@ -71,6 +72,7 @@ public final class Table {
         this.chronicle = new Chronicle(table);
         this.compactionLeases = new CompactionLeases(table, router);
         this.leaseGate = new LeaseGate(storage.platform()::nanoTime);
+        this.verification = new SharedJob<>(storage.platform(), () -> Verifier.verify(table));
     }
 
     public String name() {
@@ -200,7 +202,7 @@ public final class Table {
      * Checks every sum of the newest version, and compares its files with a replay of the log alone. Writes nothing.
      */
     public VerifyReport verify() {
-        return Verifier.verify(table);
+        return verification.run();
     }
 
     public Merges merges() {

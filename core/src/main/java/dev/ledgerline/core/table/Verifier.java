@@ -188,7 +188,7 @@ final class Verifier {
         }
     }
 
-    private static long digest(MaskedRun masked, int part) {
+    private long digest(MaskedRun masked, int part) {
         Run run = masked.run();
         long step = Math.max(
                 1,
@@ -203,6 +203,7 @@ final class Verifier {
             batch.clear();
             reader.readRows(run, live.toArray(), 0, live.getCardinality(), batch);
             sum += ActionDigest.ofAdds(batch);
+            storage.resources().cores().yieldToUrgent();
         }
         return sum;
     }
