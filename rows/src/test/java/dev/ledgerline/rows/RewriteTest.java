@@ -197,7 +197,7 @@ class RewriteTest {
     void optimizeStaysClearOfAnOpenMergeThatHasOutlivedItsVersion() {
         table.openMerge(MergeRequest.of("city = 'Oslo'", 2));
         cluster.append("t", "id,city\n21,Bern\n");
-        table.alter(new TableChange(List.of(), Duration.ZERO));
+        cluster.expireAllButTheNewestVersion("t");
 
         assertThat(optimize()).isEqualTo(new OptimizeReport(6, 2, 1, 2));
     }

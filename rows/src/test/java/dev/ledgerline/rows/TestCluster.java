@@ -2,9 +2,11 @@ package dev.ledgerline.rows;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.Plan;
+import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.rows.append.AppendOptions;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -71,6 +74,13 @@ public final class TestCluster implements AutoCloseable {
         try (Plan plan = client.table(table).plan(PlanRequest.ALL)) {
             return plan.toList().stream().map(DataFile::path).sorted().toList();
         }
+    }
+
+    /** Takes a version. */
+    public void expireAllButTheNewestVersion(String table) {
+        client.table(table).alter(new TableChange(List.of(), Duration.ZERO));
+        // Retention is counted in whole milliseconds.
+        Platform.system().sleep(Duration.ofMillis(2));
     }
 
     public Store store(String table) {

@@ -166,9 +166,19 @@ public final class Append {
     }
 
     /** Whether another process committed the same epoch meanwhile. The reply then names a version without our files. */
-    private boolean lostToItsRepeat(List<DataFile> entries, long version) {
-        return options.commit().epoch() != null
-                && !entries.isEmpty()
-                && !Commits.addedPaths(table, version).contains(entries.get(0).path());
+    boolean lostToItsRepeat(List<DataFile> entries, long version) {
+        try {
+            return options.commit().epoch() != null
+                    && !entries.isEmpty()
+                    && !Commits.addedPaths(table, version)
+                            .contains(entries.get(0).path());
+        } catch (LedgerlineException e) {
+            // As it is, the failure would say that nothing was written.
+            throw new LedgerlineException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The epoch is committed, by this append or by another, so repeating it changes nothing."
+                            + " Version %d could not be read to tell which: %s".formatted(version, e.detail()),
+                    e);
+        }
     }
 }

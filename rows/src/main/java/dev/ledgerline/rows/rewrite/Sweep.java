@@ -82,12 +82,23 @@ final class Sweep {
         List<Long> versions = merge != null && merge.version() != null
                 ? List.of(merge.version())
                 : possibleCommits(table, listings.get(0));
-        if (versions == null) {
+        if (versions == null || !tryRemoveCommitted(table, versions, paths)) {
             paths.removeIf(path -> !path.startsWith(Staging.FOLDER));
-        } else {
-            versions.forEach(version -> paths.removeAll(Commits.addedPaths(table, version)));
         }
         return paths;
+    }
+
+    /** Returns false if one of the versions has expired. */
+    private static boolean tryRemoveCommitted(TableClient table, List<Long> versions, Set<String> paths) {
+        try {
+            versions.forEach(version -> paths.removeAll(Commits.addedPaths(table, version)));
+            return true;
+        } catch (LedgerlineException e) {
+            if (e.code() == ErrorCode.VERSION_EXPIRED) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     /** The versions that a forgotten merge could have become; null if history no longer tells. */

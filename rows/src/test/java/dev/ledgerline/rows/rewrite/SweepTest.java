@@ -76,6 +76,18 @@ class SweepTest {
         assertThat(cluster.storedPaths("t")).containsExactly("won");
     }
 
+    @Test
+    void theFilesOfAMergeWhoseCommitHasExpiredStayAndItsNotesGo() {
+        attempt(merge.id(), "won");
+        merge.putResult(0, Actions.of(List.of(DataFile.of("won", 1)), List.of()));
+        merge.commit();
+        cluster.expireAllButTheNewestVersion("t");
+
+        Sweep.run(table, store);
+
+        assertThat(cluster.storedPaths("t")).containsExactly("won");
+    }
+
     private void attempt(String id, String path) {
         new Staging(store, id).announce(table.describe().id(), 0, List.of(path));
         store.create(path, ByteBuffer.allocate(1));
