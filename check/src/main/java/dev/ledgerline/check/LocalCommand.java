@@ -64,7 +64,8 @@ final class LocalCommand implements Callable<Integer> {
                     : new Saboteur(cluster, TABLE, load.timeToCompact(), recorder, new Random(load.seed()));
             RowLoad rows = new RowLoad(cluster, recorder, new Random(load.seed()));
             try {
-                new Load(load, target, recorder).run(rows.during(trouble, load.retention()));
+                rows.fill(load.retention());
+                new Load(load, target, recorder).run(rows.during(trouble));
             } finally {
                 sampling.stop();
             }

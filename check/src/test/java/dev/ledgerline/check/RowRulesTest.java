@@ -18,11 +18,14 @@ import dev.ledgerline.check.history.RowWork.Row;
 import dev.ledgerline.check.history.RowWork.Verb;
 import dev.ledgerline.check.judge.Judge;
 import dev.ledgerline.check.judge.Promise;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small histories of real rows, each with one thing wrong. */
 class RowRulesTest {
@@ -107,6 +110,32 @@ class RowRulesTest {
         land(RowWork.of(Verb.OPTIMIZE, List.of()), 0, 2);
         run(RowWork.query(1, 0, 9), 1, Question.NONE);
         assertThat(broken()).containsExactly(Promise.SOUND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "The merge 1-a was abandoned. Nothing was changed.",
+                "Merge 1-a was abandoned or has expired.",
+                "There is no open merge 1-a. It may have been abandoned or have expired.",
+                "Another process has ended the merge. The history shows how."
+            })
+    void onlyAMergeThatRanForLongMayHaveBeenAbandoned(String said) {
+        failMerge(Command.ABANDONED_AFTER, said);
+        assertThat(broken()).isEmpty();
+        failMerge(Command.ABANDONED_AFTER.minusMillis(1), said);
+        assertThat(broken()).containsExactly(Promise.SOUND);
+    }
+
+    @Test
+    void aLongMergeThatFailsForAnotherReasonIsCaught() {
+        failMerge(Command.ABANDONED_AFTER, "The merge names one path twice.");
+        assertThat(broken()).containsExactly(Promise.SOUND);
+    }
+
+    private void failMerge(Duration after, String said) {
+        RowWork merge = RowWork.of(Verb.MERGE, List.of(REVISED));
+        events.add(new Command(time, time + after.toMillis() * 1000, merge, 3, Question.NONE, List.of(), said));
     }
 
     private void land(RowWork work, int status, long version, String... removes) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The promises about real rows. Each version names the command that made it, so the log gives the order to replay in. */
@@ -27,6 +28,9 @@ final class RowRules {
 
     /** The exit statuses of a command whose merge was abandoned under it. */
     private static final Set<Integer> MERGE_IS_GONE = Set.of(2, 3);
+
+    private static final Pattern ABANDONED =
+            Pattern.compile("[Mm]erge \\S+ was abandoned|no open merge|has ended the merge");
 
     private static final int OUTCOME_UNKNOWN = 6;
 
@@ -152,7 +156,7 @@ final class RowRules {
         RowWork work = command.work();
         long oldestRead = work.version() == Question.NONE ? knownBefore(command.start()) : work.version();
         boolean abandoned = MERGE_IS_GONE.contains(status)
-                && command.said().contains("merge")
+                && ABANDONED.matcher(command.said()).find()
                 && command.end() - command.start() >= Command.ABANDONED_AFTER.toMillis() * 1000;
         return abandoned || mayHaveExpiredItsPast(oldestRead + 1, command.end());
     }

@@ -60,13 +60,21 @@ final class Client {
         return ThreadLocalRandom.current().nextInt(target.coordinators().size());
     }
 
+    /** A slow store makes a coordinator answer {@code busy} or {@code outcome_unknown}, even with no fault. */
     void createTable(Duration retention) throws InterruptedException {
         Request create = new Request(
                 Question.of(Kind.DESCRIBE), "PUT", "", target.tokens().admin());
-        Answer answer = exchange(target.coordinator(0), create.withBody(Wire.table(retention)))
-                .answer();
-        if (!answer.succeeded()) {
-            throw new IllegalStateException("The table " + target.table() + " could not be created: " + answer);
+        long deadline = System.nanoTime() + GIVE_UP.toNanos();
+        for (boolean mayExist = false; ; Thread.sleep(RETRY_PAUSE_MILLIS)) {
+            Answer answer = exchange(target.coordinator(0), create.withBody(Wire.table(retention)))
+                    .answer();
+            if (answer.succeeded() || (mayExist && answer.status() == 409)) {
+                return;
+            }
+            if (answer.status() != 503 || System.nanoTime() > deadline) {
+                throw new IllegalStateException("The table " + target.table() + " could not be created: " + answer);
+            }
+            mayExist |= !answer.wroteNothing();
         }
     }
 

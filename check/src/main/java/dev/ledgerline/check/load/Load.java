@@ -53,20 +53,29 @@ public final class Load {
         table.recorder().add(new Setup(table.recorder().now(), retention.toMillis() * 1000));
         table.client().createTable(retention);
         Crowd following = new Crowd();
-        Crowd working = new Crowd();
         try {
             fill();
             followers.forEach(follower -> following.add(100, follower::step));
             following.add(0, gapFiller::fillGaps);
+            work(trouble);
+            // This can outlast the retention, so the followers go on beside it.
+            readBack();
+        } finally {
+            following.stop();
+        }
+        completeRecord();
+    }
+
+    private void work(Trouble trouble) throws IOException, InterruptedException {
+        Crowd working = new Crowd();
+        try {
             addWriters(working);
             addReaders(working);
             addUpkeep(working);
             trouble.lastFor(Duration.ofSeconds(options.seconds));
         } finally {
             working.stop();
-            following.stop();
         }
-        readBack();
     }
 
     private void fill() throws InterruptedException {
@@ -134,6 +143,9 @@ public final class Load {
         for (int day = 0; day < DataFile.DAYS; day++) {
             table.client().untilSettled(table.plan(Condition.wholeDay(day), Question.NONE, true), day);
         }
+    }
+
+    private void completeRecord() throws InterruptedException {
         for (Follower follower : followers) {
             follower.step();
         }

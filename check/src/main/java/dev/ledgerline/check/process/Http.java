@@ -6,6 +6,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -17,24 +18,31 @@ public final class Http {
     private static final HttpClient CLIENT =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+    private static final Duration PROMPTLY = Duration.ofSeconds(2);
+
     private Http() {}
 
     /** The body of a prompt and successful reply. The token may be empty. */
     public static Optional<String> get(String url, String token) throws InterruptedException {
-        return send(HttpRequest.newBuilder(URI.create(url)), token);
+        return get(url, token, PROMPTLY);
+    }
+
+    public static Optional<String> get(String url, String token, Duration patience) throws InterruptedException {
+        return send(HttpRequest.newBuilder(URI.create(url)), token, patience);
     }
 
     public static Optional<String> post(String url, String token) throws InterruptedException {
-        return send(HttpRequest.newBuilder(URI.create(url)).POST(BodyPublishers.noBody()), token);
+        return send(HttpRequest.newBuilder(URI.create(url)).POST(BodyPublishers.noBody()), token, PROMPTLY);
     }
 
-    private static Optional<String> send(HttpRequest.Builder request, String token) throws InterruptedException {
+    private static Optional<String> send(HttpRequest.Builder request, String token, Duration patience)
+            throws InterruptedException {
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }
         Future<HttpResponse<String>> pending = CLIENT.sendAsync(request.build(), BodyHandlers.ofString());
         try {
-            HttpResponse<String> response = pending.get(2, TimeUnit.SECONDS);
+            HttpResponse<String> response = pending.get(patience.toMillis(), TimeUnit.MILLISECONDS);
             return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
         } catch (ExecutionException | TimeoutException e) {
             pending.cancel(true);

@@ -7,6 +7,8 @@ import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
@@ -16,6 +18,9 @@ import java.util.stream.Collectors;
  */
 final class Network {
     private static final String TABLE = "inet ledgerline_check";
+
+    /** A port looks free until its process has started. */
+    private static final Set<Integer> GIVEN_PORTS = ConcurrentHashMap.newKeySet();
 
     /** Which packets are lost. */
     enum Cut {
@@ -55,7 +60,9 @@ final class Network {
         while (true) {
             try (ServerSocket socket = new ServerSocket(
                     ThreadLocalRandom.current().nextInt(20_000, 32_000), 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
+                if (GIVEN_PORTS.add(socket.getLocalPort())) {
+                    return socket.getLocalPort();
+                }
             } catch (BindException taken) {
                 // Draw another.
             }

@@ -49,30 +49,43 @@ public final class RowLoad {
         batch = nextBatch();
     }
 
+    /** Creates the table with its first batch, so that it has files to lose however few commands succeed later. */
+    public void fill(Duration retention) throws IOException, InterruptedException {
+        table.create(retention);
+        append();
+    }
+
     /** Works for as long as the trouble lasts, and then reads everything back. */
-    public Load.Trouble during(Load.Trouble trouble, Duration retention) {
+    public Load.Trouble during(Load.Trouble trouble) {
         return duration -> {
-            table.create(retention);
             Crowd watching = new Crowd();
-            Crowd working = new Crowd();
             try {
-                watching.add(200, watcher::follow);
-                watching.add(100, watcher::survey);
-                watching.add(0, this::abandonOrphans);
-                working.add(200, this::append);
-                working.add(1_500, this::mergeOrDelete);
-                working.add(1_500, this::mergeOrDelete);
-                working.add(2_000, this::optimize);
-                working.add(2_000, () -> table.runAtRisk(RowWork.of(Verb.VACUUM, List.of()), random));
-                working.add(500, this::query);
-                working.add(3, noteAger::step);
-                trouble.lastFor(duration);
+                watcher.watchIn(watching);
+                work(trouble, duration);
+                readBack();
             } finally {
-                working.stop();
                 watching.stop();
             }
-            readBack();
         };
+    }
+
+    private void work(Load.Trouble trouble, Duration duration) throws IOException, InterruptedException {
+        Crowd tidying = new Crowd();
+        Crowd working = new Crowd();
+        try {
+            tidying.add(0, this::abandonOrphans);
+            working.add(200, this::append);
+            working.add(1_500, this::mergeOrDelete);
+            working.add(1_500, this::mergeOrDelete);
+            working.add(2_000, this::optimize);
+            working.add(2_000, () -> table.runAtRisk(RowWork.of(Verb.VACUUM, List.of()), random));
+            working.add(500, this::query);
+            working.add(3, noteAger::step);
+            trouble.lastFor(duration);
+        } finally {
+            working.stop();
+            tidying.stop();
+        }
     }
 
     /** Repeats a batch until it is confirmed, and sometimes once more. */
@@ -138,7 +151,7 @@ public final class RowLoad {
         boolean read = table.run(everything(Question.NONE), Optional.empty());
         boolean followed = false;
         for (int tries = 0; tries < LAST_TRIES && !followed; tries++) {
-            followed = watcher.follow();
+            followed = watcher.follow(tries);
         }
         watcher.survey();
         table.expectSound(read && followed, "at the end, the rows or their log could not be read");

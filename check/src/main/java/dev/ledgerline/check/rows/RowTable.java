@@ -83,7 +83,8 @@ final class RowTable {
         boolean succeeded = result.status() == 0;
         boolean isQuery = work.verb() == Verb.QUERY;
         String said = (isQuery ? result.errors() : result.output() + result.errors()).strip();
-        long version = VERSION.matcher(said)
+        // A writer's warnings can name the versions of others.
+        long version = VERSION.matcher(isQuery ? result.errors() : result.output())
                 .results()
                 .mapToLong(match -> Long.parseLong(match.group(1)))
                 .max()
