@@ -1,4 +1,4 @@
-# An Iceberg catalog with no Iceberg files
+# An Iceberg catalog with no manifests
 
 ## The problem
 
@@ -77,7 +77,7 @@ showed it wrong on Ledgerline's own files: a struct read as null, and so did a c
 
 We had believed that Arrow and Flink use the name mapping, since their source mentions it. A test of the Arrow reader gave
 a neighbour's value: it always passes null for the mapping, and takes no partition values from the task. Flink takes the
-mapping from a read option and not from the table; that was read in the source and not run.
+mapping from a read option and not from the table.
 
 | Option | Why not, or why |
 | --- | --- |
@@ -85,15 +85,57 @@ mapping from a read option and not from the table; that was read in the source a
 | Number the partition columns last | Mends Delta's files and breaks those of `append`, and any file whose ids agree today |
 | Field ids in Ledgerline's own files | Does nothing for existing or foreign files. Spark's writer cannot number a list's elements, and a file with only some ids breaks lists in Spark |
 | A residual filter that throws | It must name a selected column and throw for every value, and Arrow and Flink do not evaluate it on rows |
-| Empty key metadata on the file | Built first. The generic reader opens files through `FileIO.newInputFile(DataFile)`, which refuses key metadata, while Spark asks the encryption manager, which hands the file back. But Arrow and Flink ask it too |
-| Refuse, unless the request is like Spark's or has a header | Chosen, with the key metadata behind it. Spark 4.1 always names a snapshot and ignores case. By default Flink names none, and the other two do neither |
-
-Not solved: Flink with time travel, and Arrow with both options set, cannot be told from Spark. The key metadata costs a
-warning in Spark's log for each affected file. Both signs are habits of Iceberg 1.12 and no part of its specification, so
-`StockSparkTest` pins them.
+| Empty key metadata on the file | Built first. The generic reader opens files through `FileIO.newInputFile(DataFile)`, which refuses key metadata, while Spark asks the encryption manager, which hands the file back. But Arrow and Flink ask it too. Kept for clients that send the header; it costs a warning in Spark's log for each file |
+| Refuse, unless the request is like Spark's or has a header | Chosen. Spark 4.1 always names a snapshot and ignores case. By default Flink names none, and the other two do neither |
 
 A file counts only if a selected column is affected, so most scans that were right keep working. Each run's remembered rows
 are therefore grouped by the columns that are out of place, and a page's token carries the selected columns as bits. The
 exception is a partition column whose position holds another column: the generic reader had it right, and Arrow has not.
 
 The Spark connector now stores partition columns in its files, as `append` does, so its new files have no gap.
+
+### Requests that are the same as Spark's
+
+Flink 2.1 was then run on a local cluster, on a file that held `a, c, b`. It swapped `b` and `c` with `snapshot-id`, with
+`as-of-timestamp`, through both of its sources, through a `'connector'='iceberg'` table, and in the first scan of a stream,
+which names a snapshot though its user did not. Flink SQL over an Iceberg catalog was right, since it passes a table's
+properties on as read options. The Arrow reader sends the same request once both options are set.
+
+All of them and Spark build their requests in one class, so the difference had to be in what they do with a task.
+
+| Option | Why not, or why |
+| --- | --- |
+| Headers, earlier requests, `use-snapshot-schema`, `stats-fields`, the order of `select` | The same. The engine's name goes out only in metrics reports, which a scan planned by the server never sends |
+| A table property that changes one engine's request | There is none. Flink's sources read only the three for split sizes |
+| Split offsets, row ids, sequence numbers, further partition specs | Handled by shared code, and no constant makes one engine's conversion throw |
+| A file size or a path that only Spark can use | Spark alone passes the size on, so that can only break Spark. All look files up under the path as it was sent |
+| Credentials in the plan, which only Spark uses | They can differ by file only on S3, and a directory has none |
+| A residual that names a column in another letter case | Would stop Arrow, which always binds by exact case. Not Flink, nor a scan of partition columns or of names without case |
+| A task that fails Flink's JSON form of a split | The older source uses Java's serialization, as Spark does |
+| A delete on `_deleted` that matches every row | Spark marks such rows and keeps them, and Flink throws. But any reader that obeyed it would lose rows silently |
+| An empty equality delete file on a column that only an unused schema has | Chosen. Spark looks for the column in all schemas, Flink and the generic reader in the current one, and Arrow refuses deletes. It is valid Iceberg and deletes nothing, so no client can get a wrong answer from it |
+
+The first try failed in Spark: its executors read the older schemas from the file at `metadata-location`, which had never
+existed. That location must change with each version, or `refresh()` keeps the old metadata, and a plan does not say which
+version its client loaded. A file for each version would have meant a write for each query, and cleanup. So there is one
+file for each table, and each version spells its path differently: `NAME#VERSION/../NAME`. Iceberg's S3 client and Hadoop
+both reduce that to `NAME`. Spark read it from a directory and, through `S3FileIO`, from MinIO.
+
+The executors' processor time for 20M rows in one file, as the last of four runs on a busy machine:
+
+| Query | With the header | With the delete file |
+| --- | --- | --- |
+| `sum` of one column | 383 ms | 468 ms |
+| `sum` of three columns | 1,483 ms | 1,486 ms |
+| `sum` of a struct's field | 1,242 ms | 1,861 ms |
+| `count(*)` | 8 ms | 283 ms |
+
+Spark plans a count with all columns selected, and gives up on the row counts at the first delete file. That request cannot
+be told from `SELECT *`.
+
+What remains:
+
+- The errors are Iceberg's own, and name neither the file nor the cause.
+- Flink SQL over a catalog, which was right with time travel, now needs the header there as it does elsewhere.
+- If a later Flink reader learns to look in older schemas, and still ignores the mapping, it will misread again.
+  `StockSparkTest` runs all four readers, and so pins each habit.

@@ -32,7 +32,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.arrow.vectorized.VectorizedTableScanIterable;
+import org.apache.iceberg.common.DynConstructors;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -79,6 +82,9 @@ class StockSparkTest {
             new TableChange(List.of(Field.of("added", DataType.Primitive.STRING)), null);
 
     private static final String REFUSAL = " has no Parquet field ids";
+    private static final String NO_SUCH_FIELD = "Cannot find required field for ID 0";
+    private static final String NAME_MAPPING = "schema.name-mapping.default";
+    private static final Map<String, String> DECLARED = Map.of("header.Ledgerline-Name-Mapping", "true");
 
     private static Path folder;
     private static Coordinator coordinator;
@@ -286,7 +292,7 @@ class StockSparkTest {
     @Test
     void theGenericReaderFindsTheColumnsThatFollowANestedOne() throws Exception {
         append("generic", parquet("SELECT named_struct('x', 1L) AS box, 2L AS a, 3L AS b"));
-        Table table = Spark3Util.loadIcebergTable(spark, "ledger.default.generic");
+        Table table = load("generic");
 
         try (var records = IcebergGenerics.read(table).select("a", "b").build()) {
             assertThat(records)
@@ -398,18 +404,118 @@ class StockSparkTest {
         try {
             assertThatThrownBy(() -> fromSpark("SELECT * FROM declared")).hasStackTraceContaining(file + REFUSAL);
             assertThat(fromSpark("SELECT * FROM declaring.default.declared")).containsExactly("[1, 2]", "[20, 10]");
+            assertThat(folder.resolve("a store/declared/_ledgerline/iceberg")).doesNotExist();
+            Table declared = Spark3Util.loadIcebergTable(spark, "declaring.default.declared");
+            assertThatThrownBy(() -> read(IcebergGenerics.read(declared), "a"))
+                    .hasMessageContaining("Cannot decrypt data file: " + file);
         } finally {
             spark.conf().set("spark.sql.caseSensitive", false);
         }
     }
 
     @Test
-    void theGenericReaderFailsEvenIfItsRequestIsSparks() throws Exception {
-        append("alike", parquet("SELECT 1L AS a, 2L AS b"));
-        Path file = commitDirectly("alike", "b a");
+    void flinkIsRefusedWhatItWouldMisreadUnlessItHasTheNameMapping() throws Exception {
+        append("flink", parquet("SELECT 1L AS a, 2L AS b, 3L AS c"));
+        Path file = commitDirectly("flink", "a c b");
 
-        assertThatThrownBy(() -> read(generics("alike").caseInsensitive().useSnapshot(2), "a"))
-                .hasMessageContaining("Cannot decrypt data file: " + file);
+        assertThat(fromFlink(Map.of(), "flink", "a", Map.of())).containsExactlyInAnyOrder(1L, 10L);
+        assertThatThrownBy(() -> fromFlink(Map.of(), "flink", "b", Map.of())).hasMessageContaining(file + REFUSAL);
+        Map<String, String> mapped = Map.of(
+                "snapshot-id", "2", NAME_MAPPING, load("flink").properties().get(NAME_MAPPING));
+        assertThat(fromFlink(DECLARED, "flink", "b", mapped)).containsExactlyInAnyOrder(2L, 30L);
+    }
+
+    /** The catalog cannot tell these requests from Spark's, so it is the empty delete file that stops them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readersWhoseRequestsAreSparksFailOnWhatTheyWouldMisread(boolean partitioned) throws Exception {
+        String table = "alike_" + partitioned;
+        append(
+                table,
+                parquet("SELECT 1L AS a, 2L AS b, 3L AS c, 4L AS part"),
+                words(partitioned ? "part" : null).toArray(String[]::new));
+        Path file =
+                Files.move(parquet("SELECT 10L AS a, 30L AS c, 20L AS b"), folder.resolve("a store/" + table + "/x"));
+        DataFile entry =
+                DataFile.of("x", Files.size(file)).withPartitionValues(partitioned ? Map.of("part", "40") : Map.of());
+        client.table(table).commit(Actions.of(List.of(entry), List.of()));
+        Map<String, String> second = Map.of("snapshot-id", "2");
+        TableScan likeSpark = load(table).newScan().caseSensitive(false);
+
+        assertThat(same("SELECT * FROM " + table)).hasSize(2);
+        assertThatThrownBy(() -> fromFlink(Map.of(), table, "b", second)).hasMessage(NO_SUCH_FIELD);
+        assertThatThrownBy(() -> read(generics(table).caseInsensitive().useSnapshot(2), "b"))
+                .hasMessage(NO_SUCH_FIELD);
+        assertThatThrownBy(() -> fromArrow(likeSpark.useSnapshot(2).select("b")))
+                .hasMessage("Cannot read files that require applying delete files");
+
+        assertThat(fromFlink(Map.of(), table, "a", second)).containsExactlyInAnyOrder(1L, 10L);
+        assertThat(fromArrow(likeSpark.useSnapshot(2).select("a"))).containsExactlyInAnyOrder(1L, 10L);
+        assertThat(fromFlink(Map.of(), table, "b", Map.of("snapshot-id", "1"))).containsExactly(2L);
+        assertThat(fromArrow(likeSpark.useSnapshot(1).select("b"))).containsExactly(2L);
+    }
+
+    @Test
+    void theEmptyDeleteFileIsWrittenWhenAPlanNeedsItAndDeletesNothing() throws IOException {
+        append("spared", parquet("SELECT 1L AS a, 2L AS b"));
+        commitDirectly("spared", "b a");
+        Path deletes = folder.resolve("a store/spared/_ledgerline/iceberg/empty-deletes.avro");
+
+        assertThat(fromSpark("SELECT * FROM spared VERSION AS OF 1")).containsExactly("[1, 2]");
+        assertThat(deletes).doesNotExist();
+        assertThat(fromSpark("SELECT a, _pos, _deleted FROM spared"))
+                .containsExactly("[1, 0, false]", "[20, 0, false]");
+
+        Files.delete(deletes);
+        assertThat(same("SELECT count(*) FROM spared")).containsExactly("[2]");
+        assertThat(same("SELECT * FROM spared")).hasSize(2);
+        assertThat(deletes).exists();
+    }
+
+    /** Without a nested column Spark reads in batches, and applies deletes with other code. */
+    @Test
+    void scalarsOfEveryTypeReadTheSameBesideTheEmptyDeleteFile() throws Exception {
+        Dataset<Row> scalars = spark.table("unpartitioned").drop("box", "tags", "extras");
+        append("scalars", parquet(scalars.limit(1)));
+        Path file = Files.move(parquet(scalars.drop("ok")), folder.resolve("a store/scalars/x"));
+        client.table("scalars").commit(Actions.of(List.of(DataFile.of("x", Files.size(file))), List.of()));
+
+        assertThat(withDeletes("scalars", "seal")).containsExactly(file.toString());
+        assertThat(same("SELECT * FROM scalars")).hasSize(61);
+    }
+
+    @Test
+    void theOneMetadataFileServesLaterVersions() throws IOException {
+        append("grown", parquet("SELECT named_struct('x', 1L) AS box, 2L AS part"), "part");
+        assertThat(same("SELECT * FROM grown")).hasSize(1);
+        client.table("grown").alter(ADD_COLUMN);
+        append("grown", parquet("SELECT named_struct('x', 3L) AS box, 4L AS part, 'new' AS added"));
+
+        assertThat(fromSpark("SELECT box.x, added, _partition.part FROM grown"))
+                .containsExactly("[1, null, 2]", "[3, 'new', 4]");
+        try (Stream<Path> files = Files.list(folder.resolve("a store/grown/_ledgerline/iceberg"))) {
+            assertThat(files).hasSize(2);
+        }
+    }
+
+    @Test
+    void eachVersionsMetadataLocationIsNewToARefreshAndTheSameObjectOnS3() throws Exception {
+        append("spelled", parquet("SELECT 1L AS a"));
+        Table table = load("spelled");
+        String before = TableUtil.metadataFileLocation(table);
+        append("spelled", parquet("SELECT 2L AS a"));
+        table.refresh();
+
+        assertThat(table.currentSnapshot().snapshotId()).isEqualTo(2);
+        // The class is not public, and the ones that use it need Amazon's libraries.
+        DynConstructors.Ctor<Object> s3Uri = DynConstructors.builder()
+                .hiddenImpl("org.apache.iceberg.aws.s3.S3URI", String.class)
+                .build();
+        for (String location : List.of(before, TableUtil.metadataFileLocation(table))) {
+            assertThat(s3Uri.newInstance(location.replace(folder.toString(), "s3://bucket")))
+                    .hasFieldOrPropertyWithValue(
+                            "key", "a store/spelled/_ledgerline/iceberg/" + table.uuid() + ".metadata.json");
+        }
     }
 
     @Test
@@ -421,8 +527,8 @@ class StockSparkTest {
                 .toList();
         client.table("paged").commit(Actions.of(absent, List.of()));
 
-        assertThat(withheldFromGenerics("paged", "a")).isEmpty();
-        assertThat(withheldFromGenerics("paged", "c")).containsExactly(file.toString());
+        assertThat(withDeletes("paged", "a")).isEmpty();
+        assertThat(withDeletes("paged", "c")).containsExactly(file.toString());
         assertThatThrownBy(() -> fromArrow("paged", "c")).hasStackTraceContaining(file + REFUSAL);
     }
 
@@ -467,8 +573,17 @@ class StockSparkTest {
         return text == null ? List.of() : List.of(text.split(" ", -1));
     }
 
+    private static Table load(String table) throws Exception {
+        return Spark3Util.loadIcebergTable(spark, "ledger.default." + table);
+    }
+
+    private static List<Long> fromFlink(
+            Map<String, String> catalog, String table, String column, Map<String, String> options) throws IOException {
+        return Flink.longs(coordinator.url() + "/iceberg", catalog, table, column, options);
+    }
+
     private static IcebergGenerics.ScanBuilder generics(String table) throws Exception {
-        return IcebergGenerics.read(Spark3Util.loadIcebergTable(spark, "ledger.default." + table));
+        return IcebergGenerics.read(load(table));
     }
 
     private static void sameFromGenerics(String table, String... columns) throws Exception {
@@ -486,9 +601,12 @@ class StockSparkTest {
     }
 
     private static List<Long> fromArrow(String table, String column) throws Exception {
-        Table loaded = Spark3Util.loadIcebergTable(spark, "ledger.default." + table);
+        return fromArrow(load(table).newScan().select(column));
+    }
+
+    private static List<Long> fromArrow(TableScan scan) throws IOException {
         List<Long> values = new ArrayList<>();
-        try (var batches = new VectorizedTableScanIterable(loaded.newScan().select(column))) {
+        try (var batches = new VectorizedTableScanIterable(scan)) {
             batches.forEach(batch -> values.add(
                     batch.column(0).isNullAt(0) ? null : (Long) batch.column(0).getLong(0)));
         }
@@ -504,15 +622,15 @@ class StockSparkTest {
         return spelled.stream().sorted().toList();
     }
 
-    private static List<String> withheldFromGenerics(String table, String column) throws Exception {
-        Table loaded = Spark3Util.loadIcebergTable(spark, "ledger.default." + table);
+    private static List<String> withDeletes(String table, String column) throws Exception {
+        Table loaded = load(table);
         try (var tasks = loaded.newScan()
                 .select(column)
                 .caseSensitive(false)
                 .useSnapshot(loaded.currentSnapshot().snapshotId())
                 .planFiles()) {
             return StreamSupport.stream(tasks.spliterator(), false)
-                    .filter(task -> task.file().keyMetadata() != null)
+                    .filter(task -> !task.deletes().isEmpty())
                     .map(task -> task.file().location())
                     .toList();
         }

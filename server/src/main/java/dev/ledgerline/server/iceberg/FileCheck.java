@@ -57,11 +57,10 @@ final class FileCheck {
     }
 
     /**
-     * Returns, for each run, the rows that have one of the {@code selected} columns out of place.
-     *
-     * @param byPosition whether those are refused too
+     * Returns the rows among {@code files} that have one of the {@code selected} columns out of place, for each run that
+     * has any. For an unknown reader those are refused too.
      */
-    Map<RunId, RoaringBitmap> requireReadable(Collection<Selection> files, BitSet selected, boolean byPosition) {
+    Map<RunId, RoaringBitmap> requireReadable(Collection<Selection> files, BitSet selected, Reader reader) {
         Map<RunId, CheckedRows> checked = new HashMap<>();
         Set<RunId> grown = new HashSet<>();
         for (Selection selection : files) {
@@ -82,24 +81,27 @@ final class FileCheck {
                 resources.cache().put(keyOf(run), passed, passed.compact());
             }
         });
-        if (byPosition) {
-            files.forEach(selection -> requireInPlace(
-                    selection,
-                    Objects.requireNonNull(misplaced.get(selection.run().ref().id()))));
+        Map<RunId, RoaringBitmap> planned = new HashMap<>();
+        for (Selection selection : files) {
+            RunId run = selection.run().ref().id();
+            RoaringBitmap rows = RoaringBitmap.and(selection.rows(), Objects.requireNonNull(misplaced.get(run)));
+            if (!rows.isEmpty()) {
+                if (reader == Reader.UNKNOWN) {
+                    throw outOfPlace(selection.run().entries(rows));
+                }
+                planned.computeIfAbsent(run, id -> new RoaringBitmap()).or(rows);
+            }
         }
-        return misplaced;
+        return planned;
     }
 
-    private void requireInPlace(Selection selection, RoaringBitmap misplaced) {
-        if (RoaringBitmap.intersects(selection.rows(), misplaced)) {
-            EntryCursor entry = selection.run().entries(RoaringBitmap.and(selection.rows(), misplaced));
-            entry.advance();
-            throw LedgerlineException.badRequest(
-                    ("%s/%s has no Parquet field ids, and a selected column that is a struct or is not where its id says."
-                                    + " Iceberg's generic, Arrow and Flink readers would give wrong values for it. Select other columns, or copy its rows with"
-                                    + " 'ledgerline append' and remove it. If this client applies the name mapping, set the catalog property header.%s=true.")
-                            .formatted(folderOf(entry).location(), entry.path(), Readers.HEADER));
-        }
+    private LedgerlineException outOfPlace(EntryCursor entry) {
+        entry.advance();
+        return LedgerlineException.badRequest(
+                ("%s/%s has no Parquet field ids, and a selected column that is a struct or is not where its id says."
+                                + " Iceberg's generic, Arrow and Flink readers would give wrong values for it. Select other columns, or copy its rows with"
+                                + " 'ledgerline append' and remove it. If this client applies the name mapping, set the catalog property header.%s=true.")
+                        .formatted(folderOf(entry).location(), entry.path(), Reader.HEADER));
     }
 
     private Store folderOf(EntryCursor entry) {

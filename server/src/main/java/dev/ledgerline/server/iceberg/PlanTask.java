@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filter Iceberg's JSON
  * @param columns the positions of those that the scan reads, as bits in hexadecimal. Null stands for all
- * @param byPosition whether the client may ignore the name mapping
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PlanTask(
@@ -25,9 +24,14 @@ record PlanTask(
         long version,
         String filter,
         @Nullable String columns,
-        boolean byPosition,
+        Reader reader,
         @Nullable String from,
         @Nullable String to) {
+    PlanTask {
+        // An older coordinator's token names none.
+        reader = Objects.requireNonNullElse(reader, Reader.LIKE_SPARK);
+    }
+
     static String spell(BitSet columns) {
         return HexFormat.of().formatHex(columns.toByteArray());
     }

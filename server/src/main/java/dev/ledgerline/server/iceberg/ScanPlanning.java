@@ -68,9 +68,9 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
             Table table = ledger.table(name.table());
             TableInfo newest = table.describe(At.newest());
             String columns = PlanTask.spell(SelectedColumns.of(request.path("select"), newest.schema()));
-            boolean byPosition = Readers.mayGoByPosition(exchange, request);
+            Reader reader = Reader.of(exchange, request);
             List<PlanTask> pages =
-                    table.reading(snapshotOf(request, name), view -> pages(view, filter, columns, byPosition));
+                    table.reading(snapshotOf(request, name), view -> pages(view, filter, columns, reader));
             String planId = UUID.randomUUID().toString();
             if (pages.size() == 1) {
                 send(exchange, table, newest, pages.get(0), "\"status\":\"completed\",\"plan-id\":\"" + planId + "\",");
@@ -107,7 +107,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
         return At.version(request.get("snapshot-id").longValue());
     }
 
-    private List<PlanTask> pages(View view, String filter, String columns, boolean byPosition) {
+    private List<PlanTask> pages(View view, String filter, String columns, Reader reader) {
         Condition condition = conditionOf(parse(filter), view);
         Splits splits = ledger.planner().splitEvery(view.files(), condition, FILES_PER_PAGE);
         int mostPages =
@@ -122,7 +122,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                     view.version(),
                     filter,
                     columns,
-                    byPosition,
+                    reader,
                     from,
                     splits.ranges().get(last).to()));
         }
@@ -134,7 +134,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
         ListingReply.send(
                 exchange,
                 MediaTypes.JSON,
-                reader -> table.reading(At.version(page.version()), view -> {
+                reply -> table.reading(At.version(page.version()), view -> {
                     if (!view.tableId().equals(page.tableId())) {
                         throw LedgerlineException.notFound("The table that this plan was made for has been dropped.");
                     }
@@ -144,14 +144,16 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                     ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
                     Map<RunId, RoaringBitmap> misplaced = new FileCheck(resources, newest)
                             .requireReadable(
-                                    planned, page.selectedAmong(newest.schema().size()), page.byPosition());
+                                    planned, page.selectedAmong(newest.schema().size()), page.reader());
+                    boolean withDeletes = page.reader() == Reader.LIKE_SPARK && !misplaced.isEmpty();
                     TaskFormat format = new TaskFormat(
                             fields,
                             view.definition(),
                             newest.location(),
                             Residual.of(filter, view.definition()),
-                            misplaced);
-                    reader.accept(new WithoutFirstComma(new ScanSource(
+                            misplaced,
+                            withDeletes ? EmptyDeletes.provide(table, newest) : null);
+                    reply.accept(new WithoutFirstComma(new ScanSource(
                             table, ledger.planner().scan(view.files(), condition, page.range(), format))));
                     return view;
                 }));

@@ -5,8 +5,12 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Table;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,12 +19,14 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
 
-/** Describes a table as Iceberg metadata in which each version is a snapshot with that number. No file backs it. */
+/** Describes a table as Iceberg metadata in which each version is a snapshot with that number. */
 final class TableMetadata {
     /** Listed for every query. The longer list is fetched only when a client asks for a snapshot beyond these. */
     static final int RECENT_SNAPSHOTS = 100;
 
     static final int ALL_SNAPSHOTS = 1_000;
+
+    static final String FOLDER = Storage.FOLDER + "/iceberg/";
 
     private final Table table;
     private final TableInfo info;
@@ -37,21 +43,51 @@ final class TableMetadata {
     static ObjectNode load(Table table, At at, int snapshots) {
         TableInfo info = table.describe(at);
         ObjectNode reply = JsonNodeFactory.instance.objectNode();
-        // Clients compare it to notice a change, and never open it.
-        reply.put("metadata-location", info.location() + "/_ledgerline/iceberg/" + info.version() + ".metadata.json");
+        reply.put("metadata-location", locationOf(info));
         reply.set("metadata", new TableMetadata(table, info).metadata(table.history(info.version() + 1, snapshots)));
         reply.putObject("config").put("scan-planning-mode", "server");
         return reply;
+    }
+
+    /**
+     * Creates the file behind "metadata-location" unless the table's folder has it. Spark's executors open it to find
+     * the schema of {@link EmptyDeletes}, and then take the partition specs from it too. Neither ever changes, so one
+     * file serves all versions.
+     */
+    static void provideFile(Table table, TableInfo info, Store folder) {
+        String name = FOLDER + fileOf(info);
+        if (folder.size(name) < 0) {
+            ObjectNode metadata = new TableMetadata(table, info).metadata(table.history(info.version() + 1, 1));
+            folder.create(name, ByteBuffer.wrap(Json.toBytes(metadata)));
+        }
+    }
+
+    /**
+     * A client ignores a refresh that brings the same location, so each version spells the one file in its own way.
+     * Iceberg's S3 client drops all from the "#" on, and Hadoop drops the step before the "..".
+     */
+    private static String locationOf(TableInfo info) {
+        return info.location() + "/" + FOLDER + fileOf(info) + "#" + info.version() + "/../" + fileOf(info);
+    }
+
+    private static String fileOf(TableInfo info) {
+        return uuidOf(info) + ".metadata.json";
+    }
+
+    private static String uuidOf(TableInfo info) {
+        return UUID.nameUUIDFromBytes(info.id().getBytes(StandardCharsets.UTF_8))
+                .toString();
+    }
+
+    static int unpartitionedSpecId(TableInfo info) {
+        return info.partitionBy().isEmpty() ? 0 : 1;
     }
 
     private ObjectNode metadata(List<CommitInfo> newestFirst) {
         ObjectNode metadata = JsonNodeFactory.instance
                 .objectNode()
                 .put("format-version", 2)
-                .put(
-                        "table-uuid",
-                        UUID.nameUUIDFromBytes(info.id().getBytes(StandardCharsets.UTF_8))
-                                .toString())
+                .put("table-uuid", uuidOf(info))
                 .put("location", info.location())
                 .put("last-sequence-number", info.version())
                 .put("last-updated-ms", info.time().toEpochMilli())
@@ -65,7 +101,7 @@ final class TableMetadata {
         if (!info.partitionBy().isEmpty()) {
             // Spark does not check a filter that every spec's partitions decide. No file has this spec, but with it
             // Spark checks them all, so a plan that keeps too many files cannot give too many rows.
-            specs.addObject().put("spec-id", 1).putArray("fields");
+            specs.addObject().put("spec-id", unpartitionedSpecId(info)).putArray("fields");
         }
         metadata.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
         metadata.putObject("properties")
@@ -79,7 +115,7 @@ final class TableMetadata {
         metadata.putArray("snapshots").addAll(snapshots);
         ArrayNode log = metadata.putArray("snapshot-log");
         snapshots.forEach(snapshot -> log.add(snapshot.deepCopy().retain("snapshot-id", "timestamp-ms")));
-        ArrayNode schemas = metadata.putArray("schemas");
+        ArrayNode schemas = metadata.putArray("schemas").add(EmptyDeletes.schema());
         schemaIds.forEach(id -> schemas.add(schema.schema(id)));
         return metadata;
     }
@@ -111,7 +147,7 @@ final class TableMetadata {
                 .put("snapshot-id", commit.version())
                 .put("sequence-number", commit.version())
                 .put("timestamp-ms", commit.time().toEpochMilli())
-                .put("manifest-list", info.location() + "/_ledgerline/iceberg/read-only-catalog-without-manifests.avro")
+                .put("manifest-list", info.location() + "/" + FOLDER + "read-only-catalog-without-manifests.avro")
                 .put("schema-id", schemaId);
         if (commit.version() > 0) {
             snapshot.put("parent-snapshot-id", commit.version() - 1);

@@ -2,6 +2,7 @@ package dev.ledgerline.server.iceberg;
 
 import static dev.ledgerline.core.action.JsonBuffer.literal;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -23,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -37,10 +39,12 @@ final class TaskFormat implements PlanFormat {
 
     /**
      * Iceberg's generic reader refuses a file that has key metadata, even if that is empty. The others ask the table's
-     * encryption manager, which hands them the file as it is. This stops it even where its request is taken for Spark's.
+     * encryption manager, which hands them the file as it is. This stops it even in a catalog that declares the name mapping.
      */
     private static final byte[] NOT_FOR_GENERIC_READER = literal(",\"key-metadata\":\"\"");
 
+    private static final byte[] WITH_DELETES = literal(",\"delete-file-references\":[0]");
+    private static final byte[] FILE_END = literal("]}");
     private static final byte[] PARTITION = literal(",\"partition\":[");
 
     /** Iceberg's mark for a count that is not known. Engines then read the file to count its rows. */
@@ -55,24 +59,29 @@ final class TaskFormat implements PlanFormat {
     private final byte[] importedFolder;
     private final byte[] end;
     private final Map<RunId, RoaringBitmap> misplaced;
+    private final boolean withDeletes;
 
     /**
      * @param fields those of the reply that precede the tasks, each followed by a comma
-     * @param misplaced the files that the generic reader would misread
+     * @param misplaced the files that a reader by position would misread
+     * @param deletes the delete file that those come with. Without one, they come with empty key metadata
      */
     TaskFormat(
             String fields,
             TableDefinition table,
             String location,
             String residual,
-            Map<RunId, RoaringBitmap> misplaced) {
+            Map<RunId, RoaringBitmap> misplaced,
+            @Nullable JsonNode deletes) {
         this.misplaced = misplaced;
-        this.header = "{" + fields + "\"file-scan-tasks\":[";
+        this.withDeletes = deletes != null;
+        this.header =
+                "{" + fields + (withDeletes ? "\"delete-files\":[" + deletes + "]," : "") + "\"file-scan-tasks\":[";
         this.partitionTypes = table.partitionColumns().stream().map(Field::type).toList();
         this.ownFolder = folder(location);
         this.importedFolder = folder(Objects.requireNonNullElse(table.root(), location));
         // Without a residual the Java client fails, and with "true" its generic reader would return rows unfiltered.
-        this.end = literal("]},\"residual-filter\":" + residual + "}");
+        this.end = literal(",\"residual-filter\":" + residual + "}");
     }
 
     @Override
@@ -149,13 +158,17 @@ final class TaskFormat implements PlanFormat {
             out.raw(START).string(fullPath.array(), 0, fullPath.size());
             out.raw(SIZE).number(entry.size());
             out.raw(RECORDS).number(recordCounts.isPresent(row) ? recordCounts.get(row) : UNKNOWN_COUNT);
-            if (withheld) {
+            if (withheld && !withDeletes) {
                 out.raw(NOT_FOR_GENERIC_READER);
             }
             out.raw(PARTITION);
             for (int column = 0; column < partitionValues.size(); column++) {
                 IcebergValues.write(
                         partitionTypes.get(column), partitionValues.get(column), row, column == 0 ? out : out.raw(','));
+            }
+            out.raw(FILE_END);
+            if (withheld && withDeletes) {
+                out.raw(WITH_DELETES);
             }
             out.raw(end);
         }

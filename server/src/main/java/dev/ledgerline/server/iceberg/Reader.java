@@ -1,0 +1,34 @@
+package dev.ledgerline.server.iceberg;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.server.http.Exchange;
+
+/**
+ * What a request tells of how its client finds the columns of a file without field ids. That decides what becomes of
+ * the files which a reader by position would get wrong.
+ */
+enum Reader {
+    /** May go by position. Its plan is refused. */
+    UNKNOWN,
+
+    /** Spark, or another reader with Spark's options. It gets those files with {@link EmptyDeletes}. */
+    LIKE_SPARK,
+
+    /** Has said that it applies the name mapping. */
+    DECLARED;
+
+    static final String HEADER = "Ledgerline-Name-Mapping";
+
+    /**
+     * No client names its engine. Spark pins every scan to a snapshot and ignores letter case. Unless told otherwise,
+     * Flink pins none, and the generic and Arrow readers do neither.
+     */
+    static Reader of(Exchange exchange, JsonNode request) {
+        if ("true".equalsIgnoreCase(exchange.header(HEADER))) {
+            return DECLARED;
+        }
+        boolean likeSpark = request.hasNonNull("snapshot-id")
+                && !request.path("case-sensitive").asBoolean(true);
+        return likeSpark ? LIKE_SPARK : UNKNOWN;
+    }
+}
