@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.platform.Platform;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -35,7 +36,7 @@ class SharedJobTest {
 
     @Test
     void afterAFailureTheNextCallerTriesAgain() throws Exception {
-        ask();
+        FutureTask<String> early = ask();
         FutureTask<String> unlucky = ask();
         FutureTask<String> next = ask();
 
@@ -43,6 +44,7 @@ class SharedJobTest {
         outcomes.get(1).completeExceptionally(new IllegalStateException("broken"));
         outcomes.get(2).complete("third");
 
+        assertThat(early.get()).isEqualTo("first");
         assertThat(next.get()).isEqualTo("third");
         assertThatThrownBy(unlucky::get).hasRootCauseMessage("broken");
     }
@@ -53,7 +55,7 @@ class SharedJobTest {
         Thread caller = new Thread(call);
         caller.start();
         while (caller.isAlive() && caller.getState() != Thread.State.WAITING) {
-            Thread.yield();
+            Platform.system().sleep(Duration.ofMillis(1));
         }
         return call;
     }

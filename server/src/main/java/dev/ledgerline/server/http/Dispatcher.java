@@ -87,12 +87,16 @@ final class Dispatcher extends Handler.Abstract {
         }
         if (draining && !path.startsWith(Site.INTERNAL)) {
             exchange.setHeader("Connection", "close");
-            throw LedgerlineException.busy("This coordinator is stopping. Nothing was written. Use another one.");
+            throw stopping();
         }
         exchange.bind(match);
         Runnable leave = traffic.admission().lobby().enter(match.route().name(), exchange);
         exchange.own(leave::run);
         match.route().action().accept(exchange);
+    }
+
+    static LedgerlineException stopping() {
+        return LedgerlineException.busy("This coordinator is stopping. Nothing was written. Use another one.");
     }
 
     private Problem noRoute(Exchange exchange, String method, String path) {

@@ -20,6 +20,11 @@ final class ProtocolErrors implements Request.Handler {
 
     @Override
     public boolean handle(Request request, Response response, Callback callback) {
+        if (isStopping(request)) {
+            // No answer, since a client would not repeat a request that had been called bad.
+            callback.failed(new Request.Handler.AbortException());
+            return true;
+        }
         // Jetty reports a connection that closed before its headers ended as its own failure.
         boolean closed = request.getAttribute(ErrorHandler.ERROR_EXCEPTION) instanceof IOException;
         Problem problem = problemFor(
@@ -30,6 +35,11 @@ final class ProtocolErrors implements Request.Handler {
         response.getHeaders().put(HttpHeader.CONTENT_TYPE, Problem.PROBLEM_JSON.contentType());
         response.write(true, ByteBuffer.wrap(Problem.PROBLEM_JSON.encode(problem)), callback);
         return true;
+    }
+
+    /** If so, it is the server that ends this request's connection, and the client is not to blame. */
+    static boolean isStopping(Request request) {
+        return !request.getConnectionMetaData().getConnector().getServer().isRunning();
     }
 
     private static Problem problemFor(int status, Object reason) {

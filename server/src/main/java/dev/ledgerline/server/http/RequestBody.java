@@ -227,7 +227,10 @@ public final class RequestBody {
         }
     }
 
-    private static LedgerlineException cutShort(Throwable cause) {
+    private LedgerlineException cutShort(Throwable cause) {
+        if (ProtocolErrors.isStopping(request)) {
+            return Dispatcher.stopping();
+        }
         return LedgerlineException.badRequest((cause instanceof TimeoutException
                         ? "The rest of the body did not arrive in time"
                         : "The body is cut off")

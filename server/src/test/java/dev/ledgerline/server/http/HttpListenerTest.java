@@ -117,6 +117,20 @@ class HttpListenerTest {
                 () -> openSources.get() == 0 && admission.streams().running() == 0);
     }
 
+    @Test
+    void aRequestThatTheStopCutsShortIsNotCalledBad() {
+        for (int i = 0; i < 20; i++) {
+            // In one piece, so that the first reply shows that the rest has been read.
+            wires.add(new Wire("http://127.0.0.1:" + listener.port())
+                    .send("GET /probe HTTP/1.1\r\nHost: localhost\r\n\r\nGET /probe HTTP/1.1\r\nHost: localhost\r\n"));
+        }
+        wires.forEach(wire -> wire.reply().expect(204));
+
+        listener.close();
+
+        wires.forEach(wire -> assertThatThrownBy(wire::reply).isInstanceOf(UncheckedIOException.class));
+    }
+
     private Wire get(String path) {
         Wire wire = new Wire("http://127.0.0.1:" + listener.port()).begin("GET " + path);
         wires.add(wire);
