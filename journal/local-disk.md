@@ -73,3 +73,27 @@ for half a second or 256 MiB. The first plan waits for that, whatever the table'
 | 525 MB; two runs | 503 and 505 MB | 3.0M | 338 and 404 |
 
 All counts include the coordinator's background requests. Why one run at 830 MB asked for more was not looked into.
+
+## Indexes of retired runs
+
+The fault check on two million files had plans wait for seconds with no fault in sight. All three local disks ended at 449 to 454 of 512 MiB, which is the seven eighths
+that indexes in use may take. One held four generations of indexes, left by full checkpoints, and the newest generation lacked seven of its twelve large ones.
+The rule from [the cold start](cold-start.md#a-disk-that-is-too-small) counted any index that a plan had used in the last five minutes, and knew nothing of held and spare files.
+
+| way | why not, or why |
+| --- | --- |
+| Delete a run's indexes when it retires | plans at older versions need them for as long as retention lasts |
+| Count a retired run's index for seconds, not minutes | one auditor a second keeps it in use for a week |
+| Count only held files | where nothing is held, as for older versions, indexes would evict each other in turn again |
+| An index of a held run may always displace spare files | chosen. A run that is about to join is held while it is indexed |
+
+Only the last was built. `synth --files 10M --columns 12` lay in a directory in memory, with one coordinator on four cores of a busy machine and `--spill-cap 400MiB`, room for
+one generation and a half. It got 120 plans in turn, on `shipment_id` and `tracking_no`, before `checkpoint --full` and twice after it. All gave the same files each time.
+
+| mean and longest wait, three runs each, alternately | before | just after | 5 s after those |
+| --- | --- | --- | --- |
+| 28ebbf2 | 8 to 9 ms; 15 | 121 to 123 ms; 286 | 111 to 121 ms; 277 |
+| 930bc81 | 6 to 9 ms; 17 | 6 to 7 ms; 21 | 7 ms; 13 |
+
+The same history showed a second waste. The check asks the next coordinator after four seconds of silence, and each repeat of a full checkpoint rewrote the table once more.
+Those that wait now share the next pass (`SharedJob`). They cannot share the one under way, which began before they asked.
