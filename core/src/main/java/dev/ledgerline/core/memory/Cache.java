@@ -3,6 +3,7 @@ package dev.ledgerline.core.memory;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import dev.ledgerline.core.platform.Platform;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,20 @@ public final class Cache {
     /** A hash node, Caffeine's node, an entry and a typical key. */
     private static final int ENTRY_OVERHEAD_BYTES = 192;
 
+    /** A small cache does better with this much of the costly values whole than with more of anything else. */
+    private static final long COSTLY_BYTES_FIRST = 16L << 20;
+
     private record Entry(Object value, int bytes) {}
+
+    /** A value, and a way to make a far smaller one that does its work more slowly. That gives null if it cannot. */
+    public record Loaded<T>(T value, Supplier<@Nullable T> standIn) {}
 
     private final long capacityBytes;
     private final com.github.benmanes.caffeine.cache.Cache<Object, Entry> entries;
     private final Shelter shelter;
     private final SharedLoads loads;
+    private final Allowance loading;
+    private final LongAdder shelterHits = new LongAdder();
 
     public Cache(long capacityBytes, Platform platform) {
         this.capacityBytes = capacityBytes;
@@ -32,6 +41,7 @@ public final class Cache {
                 .recordStats()
                 .build();
         this.loads = new SharedLoads(platform);
+        this.loading = new Allowance("loading dead rows", capacityBytes / 2, platform);
         this.shelter = new Shelter(capacityBytes / 2, platform, new Shelter.Neighbour() {
             @Override
             public void shelterHas(long bytes) {
@@ -58,27 +68,60 @@ public final class Cache {
 
     /**
      * Like {@link #get}, for a value that takes long to load and that many requests need from the moment it exists.
-     * Threads that miss together share one load, and such values may take half of the cache while they are in use.
+     * Threads that miss together share one load. Once the values in use have their share of the cache, a newcomer's
+     * stand-in is kept and returned in its place. Values that have none may take half of the cache.
+     *
+     * @param loadBytes the most that {@code load} holds at once; loads wait for each other so that all stay in bounds
      */
-    public <T> T getCostly(Object key, Supplier<T> load, ToLongFunction<T> bytes) {
-        T cached = peekCostly(key);
-        return cached != null ? cached : loads.get(key, () -> loadCostly(key, load, bytes));
+    public <T> T getCostly(Object key, long loadBytes, Supplier<Loaded<T>> load, ToLongFunction<T> bytes) {
+        T sheltered = sheltered(key);
+        if (sheltered != null) {
+            shelterHits.increment();
+            return sheltered;
+        }
+        T cached = peek(key);
+        return cached != null ? cached : loads.get(key, () -> loadCostly(key, loadBytes, load, bytes));
     }
 
-    private <T> T loadCostly(Object key, Supplier<T> load, ToLongFunction<T> bytes) {
-        T justLoaded = peekCostly(key);
+    private <T> T loadCostly(Object key, long loadBytes, Supplier<Loaded<T>> load, ToLongFunction<T> bytes) {
+        T sheltered = sheltered(key);
+        T justLoaded = sheltered != null ? sheltered : glance(key);
         if (justLoaded != null) {
             return justLoaded;
         }
-        T loaded = load.get();
-        shelter.add(key, loaded, bytes.applyAsLong(loaded) + ENTRY_OVERHEAD_BYTES);
-        return loaded;
+        try (Allowance.Share unused = loading.take(loadBytes)) {
+            return keep(key, load.get(), bytes);
+        }
+    }
+
+    private <T> T keep(Object key, Loaded<T> loaded, ToLongFunction<T> bytes) {
+        long wholeBytes = bytes.applyAsLong(loaded.value) + ENTRY_OVERHEAD_BYTES;
+        if (shelter.addWithin(costlyShareBytes(), key, loaded.value, wholeBytes)) {
+            return loaded.value;
+        }
+        T standIn = loaded.standIn.get();
+        if (standIn == null) {
+            shelter.add(key, loaded.value, wholeBytes);
+            return loaded.value;
+        }
+        shelter.addStandIn(key, standIn, bytes.applyAsLong(standIn) + ENTRY_OVERHEAD_BYTES);
+        return standIn;
+    }
+
+    /** More would push out the footers and pages that every request needs, which costs more than stand-ins do. */
+    private long costlyShareBytes() {
+        return Math.max(capacityBytes / 8, Math.min(COSTLY_BYTES_FIRST, capacityBytes * 3 / 8));
+    }
+
+    /** Drops what {@link #getCostly} returned, unless another value has taken its place. */
+    public void removeCostly(Object key, Object value) {
+        shelter.remove(key, value);
+        entries.asMap().computeIfPresent(key, (same, entry) -> entry.value() == value ? null : entry);
     }
 
     @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-    private <T> @Nullable T peekCostly(Object key) {
-        T sheltered = (T) shelter.use(key);
-        return sheltered != null ? sheltered : peek(key);
+    private <T> @Nullable T sheltered(Object key) {
+        return (T) shelter.use(key);
     }
 
     /** The cached value, or null. */
@@ -122,7 +165,7 @@ public final class Cache {
     }
 
     public long hits() {
-        return entries.stats().hitCount();
+        return entries.stats().hitCount() + shelterHits.sum();
     }
 
     public long misses() {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Shelter {
     private static final Duration IDLE_AFTER = Duration.ofSeconds(5);
 
+    /** A stand-in takes as long to load as its value, and little room. */
+    private static final Duration STAND_IN_IDLE_AFTER = Duration.ofMinutes(2);
+
     /** The rest of the cache. */
     interface Neighbour {
         void shelterHas(long bytes);
@@ -25,12 +28,18 @@ final class Shelter {
     private static final class Guest {
         final Object value;
         final long bytes;
+        final Duration idleAfter;
         volatile long usedNanos;
 
-        Guest(Object value, long bytes, long usedNanos) {
+        Guest(Object value, long bytes, Duration idleAfter, long usedNanos) {
             this.value = value;
             this.bytes = bytes;
+            this.idleAfter = idleAfter;
             this.usedNanos = usedNanos;
+        }
+
+        boolean isInUse(long nowNanos) {
+            return nowNanos - usedNanos < idleAfter.toNanos();
         }
     }
 
@@ -57,21 +66,43 @@ final class Shelter {
         return guest.value;
     }
 
+    void add(Object key, Object value, long bytes) {
+        add(key, value, bytes, IDLE_AFTER);
+    }
+
+    /** Adds a value only if it and all that are in use take no more than {@code limitBytes}. */
+    synchronized boolean addWithin(long limitBytes, Object key, Object value, long bytes) {
+        long now = platform.nanoTime();
+        long inUse = guests.values().stream()
+                .filter(guest -> guest.isInUse(now))
+                .mapToLong(guest -> guest.bytes)
+                .sum();
+        boolean fits = inUse + bytes <= limitBytes;
+        if (fits) {
+            add(key, value, bytes);
+        }
+        return fits;
+    }
+
+    void addStandIn(Object key, Object standIn, long bytes) {
+        add(key, standIn, bytes, STAND_IN_IDLE_AFTER);
+    }
+
     /** Passes on the values that have been idle, and the least recently used of those that no longer fit. */
-    synchronized void add(Object key, Object value, long bytes) {
+    private synchronized void add(Object key, Object value, long bytes, Duration idleAfter) {
         if (bytes > capacityBytes) {
             neighbour.take(key, value, bytes);
             return;
         }
         long now = platform.nanoTime();
-        guests.put(key, new Guest(value, bytes, now));
+        guests.put(key, new Guest(value, bytes, idleAfter, now));
         List<Stay> latestFirst = guests.entrySet().stream()
                 .map(guest -> new Stay(guest.getKey(), guest.getValue(), now - guest.getValue().usedNanos))
                 .sorted(Comparator.comparingLong(Stay::idleNanos))
                 .toList();
         long kept = 0;
         for (Stay stay : latestFirst) {
-            if (stay.idleNanos < IDLE_AFTER.toNanos() && kept + stay.guest.bytes <= capacityBytes) {
+            if (stay.guest.isInUse(now) && kept + stay.guest.bytes <= capacityBytes) {
                 kept += stay.guest.bytes;
             } else {
                 neighbour.take(stay.key, stay.guest.value, stay.guest.bytes);
@@ -79,6 +110,11 @@ final class Shelter {
             }
         }
         neighbour.shelterHas(kept);
+    }
+
+    /** The neighbour gets the room back when the next value is added. */
+    synchronized void remove(Object key, Object value) {
+        guests.computeIfPresent(key, (same, guest) -> guest.value == value ? null : guest);
     }
 
     synchronized void clear() {

@@ -1,9 +1,12 @@
 package dev.ledgerline.core.snapshot;
 
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.ContainerPointer;
@@ -11,7 +14,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The rows of a run that were removed or replaced. Most are in a stored bitmap that is read through the cache, so
- * that memory does not grow with the table. Immutable: nobody may change {@code recent}.
+ * that memory does not grow with the table: whole while there is room, and otherwise in {@link BitmapSlices slices}.
+ * Immutable: nobody may change {@code recent}.
  *
  * @param recent the rows that died since {@code saved} was written, and none of those in it
  */
@@ -20,6 +24,9 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
 
     /** A stored bitmap. */
     public record Saved(RunId id, int count) {
+        /** A bit for each row of the largest run that compaction makes. */
+        private static final long USUAL_LARGEST_BYTES = 4 << 20;
+
         /** Stores {@code rows} under a fresh name. */
         static Saved write(Storage storage, long bornSlot, RoaringBitmap rows) {
             rows.runOptimize();
@@ -28,16 +35,75 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
             return saved;
         }
 
-        /** Through the cache. Nobody may change it. */
-        public RoaringBitmap load(Storage storage) {
-            return storage.resources().cache().getCostly(this, () -> read(storage), RoaringBitmap::getLongSizeInBytes);
+        /** Brings it into the cache. */
+        public void load(Storage storage) {
+            open(storage);
         }
 
         /** Reads the bitmap from the store, past the cache. */
         public RoaringBitmap read(Storage storage) {
-            RoaringBitmap rows = Envelope.DEAD_ROWS.read(storage.store(), objectName(), RoaringBitmap.class);
-            if (rows == null || rows.getCardinality() != count) {
-                throw new CorruptException(objectName(), rows == null ? "it is missing" : "it is another bitmap");
+            return decode(fetch(storage));
+        }
+
+        /** Those of {@code rows} that are in the bitmap, for the caller to own. */
+        RoaringBitmap among(RoaringBitmap rows, Storage storage) {
+            for (int attempt = 0; attempt < 2; attempt++) {
+                SavedRows saved = open(storage);
+                RoaringBitmap dead = saved.among(rows);
+                if (dead != null) {
+                    return dead;
+                }
+                // A local copy is gone or damaged, or the object is. Reading it whole tells which.
+                storage.resources().cache().removeCostly(this, saved);
+            }
+            return RoaringBitmap.and(read(storage), rows);
+        }
+
+        private SavedRows open(Storage storage) {
+            // A dead row takes two bytes at most. Decoding holds the object, its body and the bitmap.
+            long loadBytes = 3 * Math.min(2L * count, USUAL_LARGEST_BYTES);
+            return storage.resources()
+                    .cache()
+                    .getCostly(this, loadBytes, () -> loadWhole(storage), SavedRows::retainedBytes);
+        }
+
+        private Cache.Loaded<SavedRows> loadWhole(Storage storage) {
+            byte[] object = fetch(storage);
+            RoaringBitmap rows = decode(object);
+            return new Cache.Loaded<>(new SavedRows.Whole(rows), () -> {
+                BitmapSlices.Source near = near(storage.store(), object);
+                return near == null ? null : BitmapSlices.of(object, rows, near);
+            });
+        }
+
+        /** Where slices can be read without a request each, or null if the local disk has no room for a copy. */
+        private BitmapSlices.@Nullable Source near(Store store, byte[] object) {
+            String name = objectName();
+            // An earlier copy or handle may be what failed.
+            store.distrust(name);
+            if (!store.isRemote()) {
+                return (offset, into) -> {
+                    store.read(name, offset, into, 0, into.length);
+                    return true;
+                };
+            }
+            store.keep(name, id.toString(), () -> List.of(new Store.Span(0, object.length)), object);
+            Store.Copy copy = store.copyOf(name);
+            return copy == null ? null : (offset, into) -> copy.read(offset, into, 0, into.length);
+        }
+
+        private byte[] fetch(Storage storage) {
+            byte[] object = storage.store().read(objectName());
+            if (object == null) {
+                throw new CorruptException(objectName(), "it is missing");
+            }
+            return object;
+        }
+
+        private RoaringBitmap decode(byte[] object) {
+            RoaringBitmap rows = Envelope.DEAD_ROWS.open(objectName(), object, RoaringBitmap.class);
+            if (rows.getCardinality() != count) {
+                throw new CorruptException(objectName(), "it is another bitmap");
             }
             return rows;
         }
@@ -89,7 +155,7 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
 
     /** A copy that the caller owns. */
     public RoaringBitmap all(Storage storage) {
-        return saved == null ? recent.clone() : RoaringBitmap.or(saved.load(storage), recent);
+        return saved == null ? recent.clone() : mask(storage).within(0, Integer.MAX_VALUE);
     }
 
     public RowMask mask(Storage storage) {
@@ -112,7 +178,7 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
         public void removeFrom(RoaringBitmap rows) {
             rows.andNot(recent);
             if (saved != null && !rows.isEmpty()) {
-                rows.andNot(saved.load(storage));
+                rows.andNot(saved.among(rows, storage));
             }
         }
 
@@ -120,7 +186,7 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
         public RoaringBitmap within(int fromRow, int toRow) {
             RoaringBitmap rows = recent.selectRange(fromRow, toRow);
             if (saved != null) {
-                rows.or(saved.load(storage).selectRange(fromRow, toRow));
+                rows.or(saved.among(RoaringBitmap.bitmapOfRange(fromRow, toRow), storage));
             }
             return rows;
         }

@@ -3,6 +3,7 @@ package dev.ledgerline.core.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.table.ManualClock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CacheTest {
     private final ManualClock clock = new ManualClock(1);
@@ -36,7 +39,7 @@ class CacheTest {
 
         for (int generation = 0; generation < 10; generation++) {
             for (int use = 0; use < 10; use++) {
-                cache.getCostly("large " + generation, () -> new byte[50_000 + loads.incrementAndGet()], b -> b.length);
+                getCostly("large " + generation, () -> new byte[50_000 + loads.incrementAndGet()]);
                 useSmallValues(2);
                 assertThat(cache.usedBytes()).isLessThanOrEqualTo(cache.capacityBytes());
             }
@@ -51,9 +54,9 @@ class CacheTest {
         useSmallValues(30);
 
         for (int newcomer = 0; newcomer < 20; newcomer++) {
-            cache.getCostly("steady", () -> new byte[200_000 + loads.incrementAndGet()], bytes -> bytes.length);
+            getCostly("steady", () -> new byte[200_000 + loads.incrementAndGet()]);
             clock.advance(Duration.ofMillis(1));
-            cache.getCostly("large " + newcomer, () -> new byte[200_000], bytes -> bytes.length);
+            getCostly("large " + newcomer, () -> new byte[200_000]);
             clock.advance(Duration.ofMillis(1));
             assertThat(cache.usedBytes()).isLessThanOrEqualTo(cache.capacityBytes());
         }
@@ -65,14 +68,138 @@ class CacheTest {
     @Test
     void aLargeValueThatIsNoLongerUsedGivesItsRoomBack() {
         useSmallValues(30);
-        cache.getCostly("old", () -> new byte[500_000], bytes -> bytes.length);
+        getCostly("old", () -> new byte[500_000]);
         assertThat(smallValuesKept()).isLessThan(500);
 
         clock.advance(Duration.ofMinutes(1));
-        cache.getCostly("new", () -> new byte[1000], bytes -> bytes.length);
+        getCostly("new", () -> new byte[1000]);
         useSmallValues(30);
 
         assertThat(smallValuesKept()).isGreaterThan(800);
+    }
+
+    @Test
+    void eachLookUpOfACostlyValueIsOneHitOrOneMiss() {
+        for (int use = 0; use < 5; use++) {
+            getCostly("sheltered", () -> new byte[1000]);
+            getCostly("too large for that", () -> new byte[600_000]);
+        }
+
+        assertThat(cache.misses()).isEqualTo(2);
+        assertThat(cache.hits()).isEqualTo(8);
+    }
+
+    @Test
+    void valuesBeyondTheirShareAreKeptAsStandInsAndNoneIsLoadedTwice() {
+        var loads = new AtomicInteger();
+        useSmallValues(30);
+
+        for (int round = 0; round < 5; round++) {
+            assertThat(IntStream.range(0, 50).filter(key -> getOrStandIn("large " + key, loads).length == 160_000))
+                    .containsExactly(0, 1);
+            useSmallValues(2);
+        }
+
+        assertThat(loads).hasValue(50);
+        assertThat(cache.usedBytes()).isLessThanOrEqualTo(cache.capacityBytes());
+        assertThat(smallValuesKept()).isGreaterThan(500);
+    }
+
+    @Test
+    void aStandInOutlastsAPauseAfterWhichThereIsRoomForWholeValuesAgain() {
+        var loads = new AtomicInteger();
+        useSmallValues(30);
+        List.of("a", "b", "stand-in").forEach(key -> getOrStandIn(key, loads));
+
+        clock.advance(Duration.ofMinutes(1));
+
+        assertThat(getOrStandIn("new", loads)).hasSize(160_000);
+        useSmallValues(30);
+        assertThat(getOrStandIn("stand-in", loads)).hasSize(500);
+        assertThat(loads).hasValue(4);
+    }
+
+    @Test
+    void loadsThatOverlapDoNotAllTakeTheSameRoom() {
+        var loads = new AtomicInteger();
+
+        byte[] outer = cache.getCostly(
+                "outer",
+                0,
+                () -> {
+                    List.of("a", "b").forEach(key -> getOrStandIn(key, loads));
+                    return new Cache.Loaded<>(new byte[160_000], () -> new byte[500]);
+                },
+                bytes -> bytes.length);
+
+        assertThat(outer).hasSize(500);
+    }
+
+    @Test
+    void aLargeCacheGivesAnEighthToWholeValues() {
+        Cache large = new Cache(800 << 20, clock);
+
+        assertThat(IntStream.range(0, 30)
+                        .mapToObj(key -> large.getCostly(
+                                key, 0, () -> new Cache.Loaded<>(9L << 20, () -> 1000L), Long::longValue)))
+                .filteredOn(bytes -> bytes > 1000)
+                .hasSize(11);
+    }
+
+    @Test
+    void loadsOfDifferentValuesHoldHalfOfTheCapacityAtMost() throws Exception {
+        Cache shared = new Cache(1 << 20, Platform.system());
+        var begun = new AtomicInteger();
+        var allWait = new CompletableFuture<Void>();
+        var results = new ArrayList<FutureTask<Integer>>();
+        Supplier<Cache.Loaded<Integer>> load = () -> {
+            int number = begun.incrementAndGet();
+            allWait.join();
+            return new Cache.Loaded<>(number, () -> null);
+        };
+        for (String key : List.of("a", "b", "c", "d", "e")) {
+            var result = new FutureTask<>(() -> shared.getCostly(key, 200_000, load, number -> 16));
+            var thread = new Thread(result);
+            thread.start();
+            while (thread.getState() != Thread.State.WAITING && thread.getState() != Thread.State.TIMED_WAITING) {
+                Thread.sleep(1);
+            }
+            results.add(result);
+        }
+
+        assertThat(begun).hasValue(2);
+        allWait.complete(null);
+        for (var result : results) {
+            assertThat(result.get()).isBetween(1, 5);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 600_000})
+    void removingACostlyValueSparesItsSuccessor(int size) {
+        byte[] first = getCostly("key", () -> new byte[size]);
+        cache.removeCostly("key", first);
+        byte[] second = getCostly("key", () -> new byte[size]);
+
+        cache.removeCostly("key", first);
+
+        assertThat(second == first).isFalse();
+        assertThat(getCostly("key", () -> new byte[size]) == second).isTrue();
+    }
+
+    private byte[] getOrStandIn(String key, AtomicInteger loads) {
+        return cache.getCostly(
+                key,
+                0,
+                () -> {
+                    loads.incrementAndGet();
+                    return new Cache.Loaded<>(new byte[160_000], () -> new byte[500]);
+                },
+                bytes -> bytes.length);
+    }
+
+    private byte[] getCostly(String key, Supplier<byte[]> load) {
+        return cache.getCostly(key, 0, () -> new Cache.Loaded<>(load.get(), () -> null), bytes -> bytes.length);
     }
 
     private long smallValuesKept() {
@@ -108,8 +235,7 @@ class CacheTest {
         for (var result : results) {
             assertThatThrownBy(result::get).hasRootCauseMessage("load 1");
         }
-        assertThat(cache.getCostly("large", () -> new byte[7], bytes -> bytes.length))
-                .hasSize(7);
+        assertThat(getCostly("large", () -> new byte[7])).hasSize(7);
     }
 
     /** The load goes on only once every thread waits, for it or for another thread. */
@@ -117,13 +243,10 @@ class CacheTest {
         var allWait = new CompletableFuture<Void>();
         var results = new ArrayList<FutureTask<byte[]>>();
         for (int i = 0; i < 8; i++) {
-            var result = new FutureTask<>(() -> cache.getCostly(
-                    "large",
-                    () -> {
-                        allWait.join();
-                        return load.get();
-                    },
-                    bytes -> bytes.length));
+            var result = new FutureTask<>(() -> getCostly("large", () -> {
+                allWait.join();
+                return load.get();
+            }));
             var thread = new Thread(result);
             thread.start();
             while (thread.getState() != Thread.State.WAITING) {

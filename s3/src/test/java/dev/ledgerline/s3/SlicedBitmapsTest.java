@@ -1,0 +1,102 @@
+package dev.ledgerline.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.snapshot.DeadRows;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.Store;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Bitmaps of dead rows of 4 MiB each, of which the cache keeps one whole. */
+class SlicedBitmapsTest {
+    private static final int ROWS = 1 << 25;
+    private static final int BITMAPS = 6;
+
+    private final Random random = new Random(1);
+    private final RoaringBitmap rows = new RoaringBitmap();
+
+    SlicedBitmapsTest() {
+        for (int row = 0; row < ROWS; row += 1 + random.nextInt(20)) {
+            rows.add(row);
+        }
+    }
+
+    @Test
+    void bitmapsThatOutgrowTheCacheAreFetchedOnce() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(64 << 20)) {
+            List<DeadRows> runs = write(bucket);
+
+            askAll(runs, bucket);
+            askAll(runs, bucket);
+
+            assertThat(bucket.relay.requests()).hasSize(BITMAPS);
+            assertThat(bucket.resources.cache().usedBytes()).isLessThan(5 << 20);
+        }
+    }
+
+    @Test
+    void aLocalCopyThatIsLostOrDamagedIsFetchedAgain() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(64 << 20)) {
+            List<DeadRows> runs = write(bucket);
+            askAll(runs, bucket);
+            Store store = storage(bucket).store();
+
+            store.distrust(name(runs.get(2)));
+            ((KeptCopy) store.copyOf(name(runs.get(3)))).file().write(0, ByteBuffer.allocate(2 << 20));
+            askAll(runs, bucket);
+            askAll(runs, bucket);
+
+            assertThat(bucket.relay.requests()).hasSize(BITMAPS + 2);
+        }
+    }
+
+    @Test
+    void withoutRoomOnTheDiskAQuestionTakesOneRequestAtMost() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(1 << 20)) {
+            List<DeadRows> runs = write(bucket);
+
+            askAll(runs, bucket);
+            askAll(runs, bucket);
+
+            assertThat(bucket.relay.requests()).hasSizeBetween(BITMAPS, 2 * BITMAPS);
+        }
+    }
+
+    private List<DeadRows> write(RelayedStore bucket) {
+        Storage writer = Storage.of(bucket.direct, "t", bucket.resources);
+        List<DeadRows> runs = IntStream.range(0, BITMAPS)
+                .mapToObj(run -> new DeadRows.Saved(new RunId(1, run, run), rows.getCardinality()))
+                .map(saved -> new DeadRows(saved, new RoaringBitmap()))
+                .toList();
+        runs.forEach(run -> Envelope.DEAD_ROWS.create(writer.store(), name(run), rows));
+        return runs;
+    }
+
+    private void askAll(List<DeadRows> runs, RelayedStore bucket) {
+        for (DeadRows run : runs) {
+            RoaringBitmap live = new RoaringBitmap();
+            random.ints(2000, 0, ROWS).forEach(live::add);
+            RoaringBitmap expected = RoaringBitmap.andNot(live, rows);
+
+            run.mask(storage(bucket)).removeFrom(live);
+
+            assertThat(live.equals(expected)).isTrue();
+        }
+    }
+
+    private static Storage storage(RelayedStore bucket) {
+        return Storage.of(bucket.store, "t", bucket.resources);
+    }
+
+    private static String name(DeadRows run) {
+        return run.saved().id().objectName("dead");
+    }
+}
