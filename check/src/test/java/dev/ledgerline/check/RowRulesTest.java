@@ -25,6 +25,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small histories of real rows, each with one thing wrong. */
@@ -131,6 +132,64 @@ class RowRulesTest {
     void aLongMergeThatFailsForAnotherReasonIsCaught() {
         failMerge(Command.ABANDONED_AFTER, "The merge names one path twice.");
         assertThat(broken()).containsExactly(Promise.SOUND);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            QUERY    | 3 | Version 1 is older than the table's retention of 1ms. Read a newer version.
+            OPTIMIZE | 3 | The version that was read, 1, is older than the table's retention of 1ms.
+            DELETE   | 1 | IO Error: Cannot open file "/store/t/file 1": No such file or directory
+            MERGE    | 1 | Workers have failed one task three times. The stored object t/file 1 is damaged: it is missing.
+            """)
+    void aCommandMayLoseItsVersionOrItsFilesOnlyAfterTheRetention(Verb verb, int status, String said) {
+        Command early = failure(verb, RETENTION - 1, status, said);
+        failBesidePacking(verb, RETENTION, status, said);
+        assertThat(broken()).isEmpty();
+        events.add(early);
+        assertThat(broken()).containsExactly(Promise.SOUND);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            QUERY    | 1 | java.lang.NullPointerException
+            QUERY    | 3 | There is no table t.
+            QUERY    | 7 | The token was refused.
+            DELETE   | 2 | The request is not valid HTTP.
+            OPTIMIZE | 1 | The stored object t/file 2 is damaged: it is missing.
+            OPTIMIZE | 1 | No magic bytes found at end of file 1
+            MERGE    | 1 | Workers have failed one task three times. Version 1 is older than the table's retention.
+            APPEND   | 3 | Version 1 is older than the table's retention of 1ms.
+            VACUUM   | 1 | The stored object t/file 1 is damaged: it is missing.
+            """)
+    void anExpiredVersionExcusesNothingElse(Verb verb, int status, String said) {
+        failBesidePacking(verb, RETENTION, status, said);
+        assertThat(broken()).containsExactly(Promise.SOUND);
+    }
+
+    @Test
+    void aCommandThatMissesAFileWhichItsVersionNoLongerHadIsCaught() {
+        land(RowWork.of(Verb.OPTIMIZE, List.of()), 0, 2, "file 1");
+        land(RowWork.of(Verb.OPTIMIZE, List.of()), 0, 3);
+        events.add(new Command(
+                time, 9 * RETENTION, RowWork.query(2, 0, 9), 1, Question.NONE, List.of(), "file 1: it is missing"));
+        assertThat(broken()).containsExactly(Promise.SOUND);
+    }
+
+    @Test
+    void aCommandThatNeverEndsIsAnOutage() {
+        failBesidePacking(Verb.QUERY, RETENTION, Command.OVERDUE, "");
+        assertThat(broken()).containsExactly(Promise.OUTAGE);
+    }
+
+    /** The command begins at version 1, just as version 2 removes its file. */
+    private void failBesidePacking(Verb verb, long micros, int status, String said) {
+        Command failure = failure(verb, micros, status, said);
+        land(RowWork.of(Verb.OPTIMIZE, List.of()), 0, 2, "file 1");
+        events.add(failure);
+    }
+
+    private Command failure(Verb verb, long micros, int status, String said) {
+        return new Command(time, time + micros, RowWork.of(verb, List.of()), status, Question.NONE, List.of(), said);
     }
 
     private void failMerge(Duration after, String said) {

@@ -74,6 +74,9 @@ public sealed interface Event {
         /** The status of a command that the check killed. */
         public static final int KILLED = -1;
 
+        /** The status of a command that the check gave up waiting for. */
+        public static final int OVERDUE = -2;
+
         /** The check abandons a merge that stays open for this long, taking its command for dead. */
         public static final Duration ABANDONED_AFTER = Duration.ofSeconds(10);
 

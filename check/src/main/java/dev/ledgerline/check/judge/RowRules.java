@@ -32,6 +32,13 @@ final class RowRules {
     private static final Pattern ABANDONED =
             Pattern.compile("[Mm]erge \\S+ was abandoned|no open merge|has ended the merge");
 
+    private static final String EXPIRED = "is older than the table's retention";
+
+    /** As a directory and as S3 say it. */
+    private static final Pattern MISSING = Pattern.compile("No such file or directory|it is missing");
+
+    private static final int FAILED = 1;
+    private static final int NO_SUCH_THING = 3;
     private static final int OUTCOME_UNKNOWN = 6;
 
     private final History history;
@@ -131,7 +138,9 @@ final class RowRules {
         List<Long> landings = landingsByBatch.getOrDefault(work.batch(), List.of());
         verdict.expect(Promise.ROWS_ONCE, landings.size() <= 1, "versions", landings, "came from", command);
         if (command.status() != 0) {
-            verdict.expect(Promise.SOUND, mayFail(command), command);
+            // A machine that is slow enough can outlast the check's patience.
+            boolean slow = command.status() == Command.OVERDUE && mayHaveOutlivedItsVersion(command);
+            verdict.expect(slow ? Promise.OUTAGE : Promise.SOUND, mayFail(command), command);
             return;
         }
         verdict.expect(Promise.ROWS_ONCE, command.version() <= log.size(), "the log ends before", command);
@@ -153,12 +162,39 @@ final class RowRules {
         if (status == Command.KILLED || status == OUTCOME_UNKNOWN || WROTE_NOTHING.contains(status)) {
             return true;
         }
-        RowWork work = command.work();
-        long oldestRead = work.version() == Question.NONE ? knownBefore(command.start()) : work.version();
         boolean abandoned = MERGE_IS_GONE.contains(status)
                 && ABANDONED.matcher(command.said()).find()
                 && command.end() - command.start() >= Command.ABANDONED_AFTER.toMillis() * 1000;
-        return abandoned || mayHaveExpiredItsPast(oldestRead + 1, command.end());
+        Verb verb = command.work().verb();
+        boolean readsAVersion = verb != Verb.APPEND && verb != Verb.VACUUM;
+        return abandoned || (readsAVersion && (metExpiredVersion(command) || metVacuumedFile(command)));
+    }
+
+    private boolean metExpiredVersion(Command command) {
+        return command.status() == NO_SUCH_THING
+                && command.said().contains(EXPIRED)
+                && mayHaveOutlivedItsVersion(command);
+    }
+
+    /** Whether it missed a file that its version had, and that vacuum was free to delete by then. */
+    private boolean metVacuumedFile(Command command) {
+        long oldestRead = oldestRead(command);
+        return command.status() == FAILED
+                && MISSING.matcher(command.said()).find()
+                && log.stream()
+                        .filter(later -> later.version() > oldestRead)
+                        .filter(later -> mayHaveExpiredItsPast(later.version(), command.end()))
+                        .flatMap(later -> later.removes().stream())
+                        .anyMatch(command.said()::contains);
+    }
+
+    private boolean mayHaveOutlivedItsVersion(Command command) {
+        return mayHaveExpiredItsPast(oldestRead(command) + 1, command.end());
+    }
+
+    private long oldestRead(Command command) {
+        long asked = command.work().version();
+        return asked == Question.NONE ? knownBefore(command.start()) : asked;
     }
 
     private void checkDataFiles() {

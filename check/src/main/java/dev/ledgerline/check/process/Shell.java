@@ -39,7 +39,7 @@ public record Shell(LocalCluster cluster, String token) {
                     && !process.waitFor(harmAfter.get().toMillis(), TimeUnit.MILLISECONDS)
                     && killOrPause(process);
             if (!process.waitFor(LONGEST.toSeconds(), TimeUnit.SECONDS)) {
-                return new Result(1, "", "It still ran after " + LONGEST);
+                return new Result(Command.OVERDUE, "", "It still ran after " + LONGEST);
             }
             return new Result(
                     killed ? Command.KILLED : process.exitValue(),
