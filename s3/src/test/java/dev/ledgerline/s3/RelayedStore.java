@@ -1,5 +1,7 @@
 package dev.ledgerline.s3;
 
+import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Stores;
@@ -19,13 +21,17 @@ final class RelayedStore implements AutoCloseable {
     private final S3Client client;
 
     RelayedStore(long spillCapBytes) {
+        this(spillCapBytes, Platform.system());
+    }
+
+    RelayedStore(long spillCapBytes, Platform platform) {
         try {
             relay = new FaultyRelay(S3Server.shared());
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
         String location = S3Server.shared().newLocation();
-        owned = TestResources.create(64 << 20, spillCapBytes);
+        owned = TestResources.create(64 << 20, spillCapBytes, platform, Cores.pool(4));
         resources = owned.resources();
         client = S3Server.clientFor(relay.endpoint());
         store = S3StoreProvider.open(location, resources, client);

@@ -7,6 +7,7 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.DeadRows;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.table.ManualClock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -31,42 +32,40 @@ class SlicedBitmapsTest {
 
     @Test
     void bitmapsThatOutgrowTheCacheAreFetchedOnce() throws IOException {
-        try (RelayedStore bucket = new RelayedStore(64 << 20)) {
+        try (RelayedStore bucket = new RelayedStore(64 << 20, new ManualClock(1))) {
             List<DeadRows> runs = write(bucket);
 
-            askAll(runs, bucket);
-            askAll(runs, bucket);
-
-            assertThat(bucket.relay.requests()).hasSize(BITMAPS);
+            assertThat(askAll(runs, bucket)).isEqualTo(runs);
+            assertThat(askAll(runs, bucket)).isEmpty();
             assertThat(bucket.resources.cache().usedBytes()).isLessThan(5 << 20);
         }
     }
 
     @Test
     void aLocalCopyThatIsLostOrDamagedIsFetchedAgain() throws IOException {
-        try (RelayedStore bucket = new RelayedStore(64 << 20)) {
+        try (RelayedStore bucket = new RelayedStore(64 << 20, new ManualClock(1))) {
             List<DeadRows> runs = write(bucket);
             askAll(runs, bucket);
             Store store = storage(bucket).store();
 
             store.distrust(name(runs.get(2)));
             ((KeptCopy) store.copyOf(name(runs.get(3)))).file().write(0, ByteBuffer.allocate(2 << 20));
-            askAll(runs, bucket);
-            askAll(runs, bucket);
 
-            assertThat(bucket.relay.requests()).hasSize(BITMAPS + 2);
+            assertThat(askAll(runs, bucket)).containsExactly(runs.get(2), runs.get(3));
+            assertThat(askAll(runs, bucket)).isEmpty();
         }
     }
 
     @Test
-    void withoutRoomOnTheDiskAQuestionTakesOneRequestAtMost() throws IOException {
-        try (RelayedStore bucket = new RelayedStore(1 << 20)) {
+    void withoutRoomOnTheDiskS3IsNeverAskedForSlices() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(1 << 20, new ManualClock(1))) {
             List<DeadRows> runs = write(bucket);
 
             askAll(runs, bucket);
             askAll(runs, bucket);
 
-            assertThat(bucket.relay.requests()).hasSizeBetween(BITMAPS, 2 * BITMAPS);
+            assertThat(bucket.relay.requests()).isNotEmpty().allSatisfy(head -> assertThat(head)
+                    .doesNotContainIgnoringCase("Range:"));
         }
     }
 
@@ -80,7 +79,9 @@ class SlicedBitmapsTest {
         return runs;
     }
 
-    private void askAll(List<DeadRows> runs, RelayedStore bucket) {
+    /** Returns the runs that S3 was asked for. How often depends on the machine, since a slow attempt is repeated. */
+    private List<DeadRows> askAll(List<DeadRows> runs, RelayedStore bucket) {
+        int before = bucket.relay.requests().size();
         for (DeadRows run : runs) {
             RoaringBitmap live = new RoaringBitmap();
             random.ints(2000, 0, ROWS).forEach(live::add);
@@ -90,6 +91,9 @@ class SlicedBitmapsTest {
 
             assertThat(live.equals(expected)).isTrue();
         }
+        return runs.stream()
+                .filter(run -> bucket.relay.requests().stream().skip(before).anyMatch(head -> head.contains(name(run))))
+                .toList();
     }
 
     private static Storage storage(RelayedStore bucket) {
