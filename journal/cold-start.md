@@ -89,3 +89,31 @@ of eviction changes that.
 
 A thousand ids took 93 ms and take 75. The branches were searched twice, once for the price and once for the rows, and every leaf's
 row numbers were decoded. The list still reads 147,000 leaves, which only an index over more than one section would change.
+
+## The compilers
+
+In the fault check, a restarted coordinator answered plans in seconds for half a minute, while a warm one beside it took 30 ms at four times the rate.
+To isolate that, a new coordinator of d28654a with four cores and an empty disk got 100 commits and 150 small plans a second for 20 s, on 5M files with 12 columns. The machine was busy, and two ran at a time.
+
+| flags | plans for one identifier: p50, p99 | core-seconds |
+| --- | --- | --- |
+| the launcher's, three runs | 7.0 to 8.3 s, 20 to 22 s | 86 to 94 |
+| the first compiler only, two runs | 6 ms, 2.5 and 3.9 s | 51 and 53 |
+| compiler threads at a higher priority, which needs root | 1.7 s, 8.9 s | 68 |
+| all other threads at a lower one | 3.1 s, 11 s | 70 |
+| less inlining and unrolling; no branch profiles; nine compiler threads; later optimizing; and four other thresholds, one run each | 5.4 to 8.4 s, 16 to 21 s | 80 to 91 |
+| thresholds that ignore the length of the compilers' queues | 18 s, 33 s | 138 |
+
+So optimizing costs about 35 core-seconds here, between the compiler itself and the profiling code that runs until it is done, and no threshold changes that. At 50 plans a second the p99s were 10.9 and 2.5 s.
+Once warm, this small table needed only a sixth more processor time without the second compiler, which made dropping it tempting. The main job decided against that. Both ran at once on 60M files, one run each:
+
+| | both compilers | the first only |
+| --- | --- | --- |
+| small plans, worst class, p99 | 205 ms | 550 ms |
+| commits, p99 | 40 ms | 59 ms |
+| the merge | 10.0 s | 14.5 s |
+| a day as JSON, just after the start and warm | 3.2M and 8.1M files a second | 4.3M and 5.4M |
+| most commits a second | 1,276 | 741 |
+
+The launcher is unchanged. A lower priority for the other threads would also put the coordinator behind every other process on its machine, and was not taken.
+A profile that marked tiers blamed the interpreter for up to half of the time, but the compiler's own log showed the hottest of those loops optimized within two seconds, so that reading was dropped.

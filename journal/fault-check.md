@@ -369,3 +369,44 @@ dies during a preview holds that lane for 10 µs a row, and idle bitmaps keep up
 To tell the product from its shared cores, three more runs were made on f932711 with new seeds (81001 to 81003), each on ten cores of an otherwise idle machine. With 100,000 files and partitions, on a directory and on MinIO,
 no wait passed 2.1 s, and the wipe of all three cost 1.6 s. With 2M files, 12 of 3,340 waits passed 3 s, up to 5.9; 476dd16 had four such, up to 6.5. The five that the report lists are plans, and the local disk was at its cap.
 So the longer waits of commits probably came from the shared cores. Those of plans on the larger table remain, and were not traced. [Checking](../docs/checking.md#results) has the table.
+
+## A merge that outlives its version
+
+The short run in the test suite failed once on a slow machine: `optimize` exited with `version_expired` for a version that was not its own. It learnt which files an open merge had planned
+by planning that merge's condition again, at that merge's version. An open merge keeps its tasks readable, but not its version, and a killed command had left one open for longer than the 20 s of retention.
+The test was right, and a test with no timing in it gave the same error. `optimize` now reads the merge's tasks.
+
+That failure had never shown on a faster machine, so the check was run 86 more times with new seeds, on 2 to 12 mostly shared cores, 53 of them with the test's settings.
+None broke a promise other than the 3 s, which 47 passed, by up to 35.7 s. Reading the code for the same mistake, and stopping coordinators under load, found more than those runs did.
+
+| Finding | Fix |
+| --- | --- |
+| Workers described the table at the merge's version, and so failed every task of such a merge | they take the newest definition once that version is gone. Their notes keep the merge's version, or the sweep could miss its commit and delete live files |
+| The sweep stopped at a merge whose commit had expired | that merge's data files stay, as for a forgotten one |
+| `append --epoch` reads its version back, and a failure there passed for "nothing was written" | `outcome_unknown` |
+| A stopping coordinator answered 400 to a request whose headers it had cut short, in 2 of 110 stops | no answer; 0 of 46 stops |
+| The judge excused any failure of a command whose version may have expired, which hid the first of these | only the expired version, or a file that vacuum was free to delete |
+| The judge excused any long command whose error had the word "merge" | only the four messages of an abandoned merge |
+
+Two things were seen once and left. A delayed copy of a merge's opening seems to have opened it again after it had ended, and such a merge holds `optimize` and `vacuum` back until it expires.
+And an `append` whose note had been backdated failed with a message about `_staging/`, having written nothing.
+
+On d28654a, five more runs gave no wrong answer; [Checking](../docs/checking.md#results) lists them. Three passed the 3 s, with 4.2 s. So did f932711, with 3.7 s, given the options and seed of the one on MinIO.
+
+## The long waits at two million files
+
+These had three causes. [Retired runs' indexes](local-disk.md#indexes-of-retired-runs) kept live ones off the disk, and repeated full checkpoints were each carried out. Both are fixed.
+The third remains: [a new JVM is slow](cold-start.md#the-compilers) for half a minute under load, and the check restarts one every few seconds.
+
+| Cores | Seed | Before: waits over 3 s, longest | After |
+| --- | --- | --- | --- |
+| ten for everything, on a saturated machine | 81003 | 25 of 1,592; 25.6 s | 29 of 2,454; 17.3 s |
+| the same | 82001 | 45 of 1,374; 25.6 s | 41 of 1,834; **49.6 s** |
+| four for each coordinator, and ten for the rest | 82011 | 31 of 1,302; 16.0 s | 14 of 2,000; 13.1 s |
+
+"Before" is 28ebbf2, and "after" is 9e10baf, 930bc81 and d28654a in turn. Half of the third "before" ran with a profiler. The probes got through a third to a half more requests after the fixes,
+but **the longest wait did not clearly improve**, and f932711 had 5.9 s on a machine that was otherwise idle. Two shorter runs with the fixes had 15 and 14 long waits, and two more were stopped unjudged.
+None of the eight that were judged broke another promise.
+
+The guess had been that plans waited for first indexes. In a profile of the half minute after all three were wiped, building indexes had 17% of the samples, the compilers 15%, and decoding
+statistics for plans that ask for them 26%. A few thousand scattered files touch every block of a table this small.
