@@ -81,3 +81,18 @@ The other runs, one each:
 - Each save still writes the whole bitmap, and each coordinator reads it whole once. So does the start, for all of them, and a plan at an old version for those that have changed since.
 - On S3 a local copy is spare: nothing holds it, and that of a superseded bitmap stays until the room is needed.
 - The table was not run on many machines, with hashed paths, or on S3 at its full size.
+
+## The main job afterwards
+
+The dated job at 60M files and 40 columns, for 45 s around the merge, with the store in memory. The newer build also has the [fix for retired indexes](local-disk.md#indexes-of-retired-runs).
+A fixed loop took 0.75 s on most cores, against 0.45 s at best, and the coordinator had over three of its four cores busy. Every answer was right.
+
+| p99 in ms | small plans, 28ebbf2 | d28654a | commits, 28ebbf2 | d28654a |
+| --- | --- | --- | --- | --- |
+| both at once | 367, 247, 156 | 396, 849, 539 | 47, 48, 40 | 56, 60, 57 |
+| at once, profiled | 332, 1,973 | 410, 435 | 53, 52 | 51, 47 |
+| alternately | 482, 231, 318 | 372, 521, 543 | 73, 57, 62 | 49, 51, 58 |
+
+**Every run missed the target for plans, and the newer build lost six pairs of eight.** Release 66d9283 missed it too, with 210 ms in one run. The merge took 8.6 to 11.3 s in all of them.
+No cause was found. In the profiled runs the newer build used 6% less processor time, and no changed method stood out. Run at once with 3fd51b9, which lacks only the change to the bitmaps, it had 172 ms to 280.
+A slower tail is not ruled out, and needs a machine with cores at full speed to settle.

@@ -377,7 +377,7 @@ by planning that merge's condition again, at that merge's version. An open merge
 The test was right, and a test with no timing in it gave the same error. `optimize` now reads the merge's tasks.
 
 That failure had never shown on a faster machine, so the check was run 86 more times with new seeds, on 2 to 12 mostly shared cores, 53 of them with the test's settings.
-None broke a promise other than the 3 s, which 47 passed, by up to 35.7 s. Reading the code for the same mistake, and stopping coordinators under load, found more than those runs did.
+None broke a promise other than the 3 s, which 47 broke, with up to 35.7 s. Reading the code for the same mistake, and stopping coordinators under load, found more than those runs did.
 
 | Finding | Fix |
 | --- | --- |
@@ -391,7 +391,7 @@ None broke a promise other than the 3 s, which 47 passed, by up to 35.7 s. Readi
 Two things were seen once and left. A delayed copy of a merge's opening seems to have opened it again after it had ended, and such a merge holds `optimize` and `vacuum` back until it expires.
 And an `append` whose note had been backdated failed with a message about `_staging/`, having written nothing.
 
-On d28654a, five more runs gave no wrong answer; [Checking](../docs/checking.md#results) lists them. Three passed the 3 s, with 4.2 s. So did f932711, with 3.7 s, given the options and seed of the one on MinIO.
+On d28654a, five more runs gave no wrong answer; [Checking](../docs/checking.md#results) lists them. Three broke the 3 s, with 4.2 s. So did f932711, with 3.7 s, given the options and seed of the one on MinIO.
 
 ## The long waits at two million files
 
