@@ -169,7 +169,7 @@ class RoutesTest {
                 .isEqualTo(id);
 
         JsonNode lease = served.send("POST /v1/leases", "").expect(200).json();
-        assertThat(lease.at("/work/do").asInt()).isEqualTo(1);
+        assertThat(lease.path("work").path("do").asInt()).isEqualTo(1);
         served.send("POST " + table + "/merges/" + id + "/tasks/" + lease.get("task") + "/lease", "")
                 .expect(204);
 
