@@ -145,19 +145,22 @@ final class Bucket {
         return page.toBuilder().nextContinuationToken(null).build();
     }
 
-    void delete(String key) {
-        new Attempts("delete", location(key), 0)
-                .run(timeout -> client.deleteObject(
-                        delete -> delete.bucket(name).key(key).overrideConfiguration(timeout)));
+    /** Returns false if an earlier attempt may still land. */
+    boolean delete(String key) {
+        Attempts attempts = new Attempts("delete", location(key), 0);
+        attempts.run(timeout ->
+                client.deleteObject(delete -> delete.bucket(name).key(key).overrideConfiguration(timeout)));
+        return !attempts.isRetry();
     }
 
-    /** Up to {@link #MOST_KEYS} keys without control characters. */
-    void deleteAll(List<String> keys) {
+    /** Up to {@link #MOST_KEYS} keys without control characters. Returns false if an earlier attempt may still land. */
+    boolean deleteAll(List<String> keys) {
         List<ObjectIdentifier> objects = keys.stream()
                 .map(key -> ObjectIdentifier.builder().key(key).build())
                 .toList();
         // Deleting takes a server far longer than sending the keys does.
-        new Attempts("delete from", location(), 10L * keys.size() * BYTES_PER_KEY).run(timeout -> {
+        Attempts attempts = new Attempts("delete from", location(), 10L * keys.size() * BYTES_PER_KEY);
+        attempts.run(timeout -> {
             DeleteObjectsResponse reply = client.deleteObjects(delete -> delete.bucket(name)
                     .delete(what -> what.objects(objects).quiet(true))
                     .overrideConfiguration(timeout));
@@ -167,6 +170,7 @@ final class Bucket {
             }
             return reply;
         });
+        return !attempts.isRetry();
     }
 
     static boolean hasCode(S3Exception refusal, String code) {

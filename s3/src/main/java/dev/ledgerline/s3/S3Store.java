@@ -17,12 +17,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.DateUtils;
 
 /** A whole bucket as a store: an object's name is its key. */
 final class S3Store implements Store {
@@ -172,7 +174,8 @@ final class S3Store implements Store {
     }
 
     @Override
-    public void delete(List<String> names) {
+    public boolean delete(List<String> names) {
+        boolean settled = true;
         List<String> batch = new ArrayList<>();
         for (String name : names) {
             if (Names.checked(name).getBytes(UTF_8).length > LONGEST_KEY_BYTES) {
@@ -181,15 +184,28 @@ final class S3Store implements Store {
             }
             // A batch is XML, which cannot carry control characters.
             if (name.chars().anyMatch(unit -> Character.isISOControl(unit) || unit >= 0xFFFE)) {
-                bucket.delete(name);
+                settled &= bucket.delete(name);
             } else {
                 batch.add(name);
             }
         }
         for (int from = 0; from < batch.size(); from += Bucket.MOST_KEYS) {
-            bucket.deleteAll(batch.subList(from, Math.min(batch.size(), from + Bucket.MOST_KEYS)));
+            settled &= bucket.deleteAll(batch.subList(from, Math.min(batch.size(), from + Bucket.MOST_KEYS)));
         }
         names.forEach(this::distrust);
+        return settled;
+    }
+
+    /** Every answer is dated, and an empty listing is a cheap one. */
+    @Override
+    public OptionalLong clockMillis(String prefix) {
+        return bucket
+                .listPage(prefix + "clock", 1, request -> {})
+                .sdkHttpResponse()
+                .firstMatchingHeader("Date")
+                .stream()
+                .mapToLong(date -> DateUtils.parseRfc1123Date(date).toEpochMilli())
+                .findFirst();
     }
 
     @Override

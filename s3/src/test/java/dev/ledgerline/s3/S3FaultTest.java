@@ -180,6 +180,27 @@ class S3FaultTest {
     }
 
     @Test
+    void aDeleteSaysWhetherAnEarlierAttemptMayStillLand() {
+        for (String name : List.of("in a batch", "sent\talone")) {
+            assertThat(store.delete(List.of(name))).isTrue();
+            relay.script(LOSE_REQUEST);
+            assertThat(store.delete(List.of(name))).isFalse();
+        }
+    }
+
+    @Test
+    void theStoresClockIsTheDateOfItsAnswer() {
+        String page = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
+        relay.script(
+                upstream -> "HTTP/1.1 200 OK\r\nDate: Fri, 02 Jan 1970 00:00:01 GMT\r\nContent-Length: %d\r\n\r\n%s"
+                        .formatted(page.length(), page)
+                        .getBytes(UTF_8));
+
+        assertThat(store.clockMillis("")).hasValue(86_401_000);
+        assertThat(store.clockMillis("")).isPresent();
+    }
+
+    @Test
     void anEmptyPageWithATokenIsNotTheEndOfAListing() {
         String page = "<ListBucketResult>%s</ListBucketResult>";
         relay.script(

@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
@@ -154,7 +155,7 @@ final class DirectoryStore implements Store {
     }
 
     @Override
-    public void delete(List<String> names) {
+    public boolean delete(List<String> names) {
         Set<Path> touched = new LinkedHashSet<>();
         for (String name : names) {
             Path path = path(name);
@@ -169,6 +170,22 @@ final class DirectoryStore implements Store {
         for (Path folder : touched) {
             sync(folder);
             folders.removeIfEmpty(folder);
+        }
+        return true;
+    }
+
+    /** The file server dates a new file. One that is read-only or out of inodes does not tell. */
+    @Override
+    public OptionalLong clockMillis(String prefix) {
+        try {
+            Path probe = Files.createTempFile(folder(prefix), Names.TEMPORARY, "");
+            try {
+                return OptionalLong.of(Files.getLastModifiedTime(probe).toMillis());
+            } finally {
+                Files.deleteIfExists(probe);
+            }
+        } catch (IOException unwritable) {
+            return OptionalLong.empty();
         }
     }
 

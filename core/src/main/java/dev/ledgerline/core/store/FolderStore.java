@@ -3,6 +3,7 @@ package dev.ledgerline.core.store;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -105,8 +106,13 @@ final class FolderStore implements Store {
     }
 
     @Override
-    public void delete(List<String> names) {
-        parent.delete(names.stream().map(name -> prefix + name).toList());
+    public boolean delete(List<String> names) {
+        return parent.delete(names.stream().map(name -> prefix + name).toList());
+    }
+
+    @Override
+    public OptionalLong clockMillis(String inner) {
+        return parent.clockMillis(prefix + inner);
     }
 
     @Override

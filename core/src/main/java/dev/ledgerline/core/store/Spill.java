@@ -88,13 +88,14 @@ public final class Spill implements Store, AutoCloseable {
     }
 
     @Override
-    public void delete(List<String> names) {
+    public boolean delete(List<String> names) {
         for (String name : names) {
             SpillFile removed = finished.remove(Names.checked(name));
             if (removed != null) {
                 removed.discard();
             }
         }
+        return true;
     }
 
     @Override

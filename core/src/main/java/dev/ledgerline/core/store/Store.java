@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -125,8 +126,22 @@ public interface Store {
     /** The folders directly under {@code prefix}, which is empty or ends with a slash: sorted, last step only. */
     List<String> folders(String prefix);
 
-    /** Deletes in no stated order, durably on return. Absent objects are fine. */
-    void delete(List<String> names);
+    /**
+     * Deletes in no stated order, durably on return. Absent objects are fine.
+     *
+     * @return false if an attempt went unanswered before another succeeded. As after a {@link StoreException}, that
+     *     attempt may still land at any time, and would then delete a new object of the same name.
+     */
+    boolean delete(List<String> names);
+
+    /**
+     * What the store's own clock shows, up to a second behind, or empty if it does not tell. Costs a request.
+     *
+     * @param prefix where to ask, since access may be limited to some folder: empty, or with a closing slash
+     */
+    default OptionalLong clockMillis(String prefix) {
+        return OptionalLong.empty();
+    }
 
     /** The same store, with names relative to {@code folder}. Does no I/O. */
     default Store under(String folder) {

@@ -147,6 +147,17 @@ class DirectoryStoreTest extends StoreContract {
     }
 
     @Test
+    void readingTheClockLeavesNothingBehind() throws IOException {
+        store.create("folder/object");
+        Path folder = Path.of(store.location(), "folder");
+
+        assertThat(store.clockMillis("folder/").orElseThrow())
+                .isGreaterThanOrEqualTo(
+                        Files.getLastModifiedTime(folder.resolve("object")).toMillis());
+        assertThat(folder.toFile().list()).containsExactly("object");
+    }
+
+    @Test
     void distrustOpensARestoredFileAgain() throws IOException {
         store.create("a", text("bad"));
         range("a", 0, 3);

@@ -5,10 +5,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -34,13 +36,17 @@ public final class FaultyStore implements Store {
         final Set<String> unsynced = new HashSet<>();
         final List<Runnable> lateWrites = new ArrayList<>();
         volatile int powerCuts;
+        volatile Supplier<OptionalLong> clock = OptionalLong::empty;
 
         Disk(MemoryStore objects) {
             this.objects = objects;
         }
     }
 
-    /** Thrown from a hook at a {@code CREATE} step, it times the call out and keeps the write in flight. */
+    /**
+     * Thrown from a hook at a {@code CREATE} step, it times the call out and keeps the write in flight. At a
+     * {@code DELETE} step it keeps that attempt in flight, and the call makes another.
+     */
     public static final class LateWrite extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
@@ -247,13 +253,41 @@ public final class FaultyStore implements Store {
     }
 
     @Override
-    public void delete(List<String> names) {
+    public boolean delete(List<String> names) {
+        boolean settled = true;
         for (String name : names) {
-            step(Kind.DELETE, name, () -> {
-                disk.objects.delete(List.of(name));
-                return disk.unsynced.remove(name);
-            });
+            while (!tryDelete(name)) {
+                settled = false;
+            }
         }
+        return settled;
+    }
+
+    private boolean tryDelete(String name) {
+        try {
+            step(Kind.DELETE, name, () -> remove(name));
+            return true;
+        } catch (LateWrite late) {
+            synchronized (disk) {
+                disk.lateWrites.add(() -> remove(name));
+            }
+            return false;
+        }
+    }
+
+    private boolean remove(String name) {
+        disk.objects.delete(List.of(name));
+        return disk.unsynced.remove(name);
+    }
+
+    /** Gives the store a clock, for all processes. */
+    public void setClock(LongSupplier nowMillis) {
+        disk.clock = () -> OptionalLong.of(nowMillis.getAsLong());
+    }
+
+    @Override
+    public OptionalLong clockMillis(String prefix) {
+        return disk.clock.get();
     }
 
     /** From now on it says that it is remote, so that readers ask for more at once. */

@@ -63,8 +63,9 @@ public final class MemoryStore implements Store {
     }
 
     @Override
-    public void delete(List<String> names) {
+    public boolean delete(List<String> names) {
         names.forEach(name -> objects.remove(Names.checked(name)));
+        return true;
     }
 
     @Override
