@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A loop whose indexes any thread may take. Its owner waits only for indexes that were taken, never for a helper. */
 final class Loop {
     private final int count;
+    private final IoClass ioClass = IoClass.current();
     private final AtomicInteger next = new AtomicInteger();
     private final AtomicInteger unfinished;
     private final Semaphore finished = new Semaphore(0);
@@ -34,7 +35,7 @@ final class Loop {
         }
         try {
             if (failure.get() == null) {
-                body.accept(index);
+                ioClass.run(() -> body.accept(index));
             }
         } catch (Throwable thrown) {
             failure.compareAndSet(null, thrown);

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 
-/** Everything that makes two runs of the same code differ, except threads and the store. Thread-safe. */
+/** Everything that makes two runs of the same code differ, except {@link Cores} and the store. Thread-safe. */
 public interface Platform {
     /** Wall-clock time, which may jump and differs between machines. No safety argument may rest on it. */
     long nowMillis();
@@ -31,6 +31,11 @@ public interface Platform {
             sleep(Duration.ofMillis(pauseMillis));
         }
         return true;
+    }
+
+    /** Runs {@code job} on another thread, at once. The caller bounds how many it starts. */
+    default void start(Runnable job) {
+        Daemons.POOL.execute(job);
     }
 
     static Platform system() {

@@ -50,6 +50,13 @@ final class PooledCores implements Cores {
     @Override
     public <T> Future<T> submit(Priority priority, Callable<T> job) {
         FutureTask<T> task = new FutureTask<>(job) {
+            private final IoClass ioClass = IoClass.current();
+
+            @Override
+            public void run() {
+                ioClass.run(super::run);
+            }
+
             @Override
             public T get() throws InterruptedException, ExecutionException {
                 if (!isDone() && threads.contains(Thread.currentThread())) {

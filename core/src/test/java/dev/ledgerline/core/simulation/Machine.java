@@ -75,6 +75,11 @@ final class Machine implements Platform {
     }
 
     @Override
+    public void start(Runnable job) {
+        world.scheduler.spawn(tasks, "started", job);
+    }
+
+    @Override
     public Lock newLock() {
         return new SimulatedLock(world.scheduler, world.random);
     }
