@@ -2,6 +2,7 @@ package dev.ledgerline.client;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.ServerTiming;
 import dev.ledgerline.client.transport.TransportSettings;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +15,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -29,6 +31,7 @@ public final class ClientBuilder {
     private Duration retryFor = Duration.ofSeconds(60);
     private @Nullable Duration connectFor;
     private Consumer<LedgerlineException> onSetback = setback -> {};
+    private @Nullable BiConsumer<Duration, ServerTiming> onReply;
 
     ClientBuilder(String coordinators) {
         this.coordinators = TransportSettings.parse(coordinators);
@@ -74,9 +77,18 @@ public final class ClientBuilder {
         return this;
     }
 
+    /**
+     * Hears, on the caller's thread, when a successful reply begins: how long after its attempt was sent, and where the
+     * coordinator's part of that time went.
+     */
+    public ClientBuilder onReply(BiConsumer<Duration, ServerTiming> listener) {
+        this.onReply = listener;
+        return this;
+    }
+
     public LedgerlineClient connect() {
         return new LedgerlineClient(new TransportSettings(
-                coordinators, token, tls(), retryFor, connectFor == null ? retryFor : connectFor, onSetback));
+                coordinators, token, tls(), retryFor, connectFor == null ? retryFor : connectFor, onSetback, onReply));
     }
 
     private Supplier<SSLSocketFactory> tls() {

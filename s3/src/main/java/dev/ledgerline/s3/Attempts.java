@@ -1,6 +1,8 @@
 package dev.ledgerline.s3;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.store.StoreException;
 import java.io.UncheckedIOException;
 import java.net.SocketException;
@@ -54,7 +56,7 @@ final class Attempts {
         while (true) {
             Duration timeout = Duration.ofMillis((FIRST_TIMEOUT_MILLIS + bytes / BYTES_PER_MILLI) << timeouts);
             long startNanos = nanoClock.getAsLong();
-            try {
+            try (Trace.Span unused = Trace.enter(Phase.STORE)) {
                 return request.apply(AwsRequestOverrideConfiguration.builder()
                         .apiCallAttemptTimeout(timeout)
                         .build());

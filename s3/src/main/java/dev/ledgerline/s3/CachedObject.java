@@ -1,5 +1,7 @@
 package dev.ledgerline.s3;
 
+import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.store.CacheFile;
 import java.util.Arrays;
 
@@ -124,7 +126,7 @@ final class CachedObject {
 
     /** Waits while another thread fetches a chunk, which its deadlines bound. */
     synchronized void awaitFetch(int chunk) {
-        try {
+        try (Trace.Span unused = Trace.enter(Phase.STORE)) {
             while (stateOf(chunk) == CLAIMED) {
                 wait();
             }

@@ -3,6 +3,7 @@ package dev.ledgerline.server;
 import static dev.ledgerline.server.Served.adds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.ServerTiming;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,18 @@ class MetricsTest {
         assertThat(served.metric("ledgerline_table_sequenced_here{table=\"t\"}"))
                 .isEqualTo(1);
         assertThat(served.get("/metrics").body().lines()).allMatch(line -> line.matches("(# \\w+ )?ledgerline_.*"));
+    }
+
+    @Test
+    void requestsSayWhereTheirTimeWent() {
+        Served.await(
+                "both commits are broken down",
+                () -> served.metric("ledgerline_request_phase_seconds_count{operation=\"commit\",phase=\"write\"}")
+                        == 2);
+        String timing = served.send("POST /v1/tables/t/explain", "{}").headers().get("server-timing");
+
+        assertThat(ServerTiming.parse(timing).micros()).containsKeys("queue", "proof", "processor");
+        assertThat(ServerTiming.parse(timing).toHeader()).isEqualTo(timing);
     }
 
     @Test

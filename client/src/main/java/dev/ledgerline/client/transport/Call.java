@@ -65,6 +65,7 @@ final class Call<T> {
                 retryAfterMillis = retryAfterMillis(reply);
                 throw Refusal.of(reply, replyLost);
             }
+            transport.noteReply(reply);
             return reader.read(reply);
         } catch (IOException | RuntimeException | Error e) {
             reply.close();

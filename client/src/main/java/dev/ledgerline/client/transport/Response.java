@@ -6,6 +6,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
@@ -51,6 +52,11 @@ public final class Response implements AutoCloseable {
                     url() + " did not answer as a Ledgerline coordinator does: " + e.getOriginalMessage(),
                     e);
         }
+    }
+
+    /** The time since its request was sent. */
+    Duration age() {
+        return Duration.ofNanos(System.nanoTime() - attempt.startedNanos());
     }
 
     public String url() {

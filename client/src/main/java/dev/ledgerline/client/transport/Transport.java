@@ -1,6 +1,7 @@
 package dev.ledgerline.client.transport;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.ServerTiming;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -66,6 +67,12 @@ public final class Transport implements AutoCloseable {
 
     void noteSetback(LedgerlineException setback) {
         settings.onSetback().accept(setback);
+    }
+
+    void noteReply(Response reply) {
+        if (settings.onReply() != null) {
+            settings.onReply().accept(reply.age(), ServerTiming.parse(reply.header(ServerTiming.HEADER)));
+        }
     }
 
     void noteContact() {

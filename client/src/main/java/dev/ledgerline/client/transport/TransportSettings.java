@@ -2,11 +2,13 @@ package dev.ledgerline.client.transport;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.ServerTiming;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSocketFactory;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param retryFor how long a request is retried after its first failure
  * @param connectFor the same, while no coordinator has ever answered this client
  * @param onSetback hears of each failed attempt that is worth repeating
+ * @param onReply hears how long each successful reply took to begin, and why
  */
 public record TransportSettings(
         List<URI> coordinators,
@@ -26,7 +29,8 @@ public record TransportSettings(
         Supplier<SSLSocketFactory> tls,
         Duration retryFor,
         Duration connectFor,
-        Consumer<LedgerlineException> onSetback) {
+        Consumer<LedgerlineException> onSetback,
+        @Nullable BiConsumer<Duration, ServerTiming> onReply) {
 
     public TransportSettings {
         if (coordinators.isEmpty()) {

@@ -25,7 +25,13 @@ class EndpointsTest {
     private Endpoints client(String urls) {
         return new Endpoints(
                 new TransportSettings(
-                        TransportSettings.parse(urls), null, () -> null, Duration.ZERO, Duration.ZERO, setback -> {}),
+                        TransportSettings.parse(urls),
+                        null,
+                        () -> null,
+                        Duration.ZERO,
+                        Duration.ZERO,
+                        setback -> {},
+                        null),
                 nanos::get);
     }
 

@@ -1,7 +1,9 @@
 package dev.ledgerline.core.memory;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.Trace;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -59,7 +61,9 @@ public final class Allowance {
             waiting.addLast(share);
             grant();
         }
-        if (!share.granted.tryAcquire() && !platform.acquire(share.granted, LONGEST_WAIT) && withdraw(share)) {
+        if (!share.granted.tryAcquire()
+                && !Trace.get(Phase.PERMIT, () -> platform.acquire(share.granted, LONGEST_WAIT))
+                && withdraw(share)) {
             throw LedgerlineException.busy("The memory for " + what + " is all in use. Try again, or raise --memory.");
         }
         return share;

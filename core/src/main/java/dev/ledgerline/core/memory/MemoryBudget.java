@@ -1,7 +1,9 @@
 package dev.ledgerline.core.memory;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.Trace;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -128,7 +130,7 @@ public final class MemoryBudget {
         if (!waiters.tryAcquire()) {
             return null;
         }
-        try {
+        try (Trace.Span unused = Trace.enter(Phase.PERMIT)) {
             long deadline = platform.nanoTime() + LONGEST_WAIT.toNanos();
             long pauseNanos = FIRST_PAUSE_NANOS;
             Reservation granted = null;

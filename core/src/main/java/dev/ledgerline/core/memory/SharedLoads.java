@@ -1,6 +1,8 @@
 package dev.ledgerline.core.memory;
 
+import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.Trace;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
@@ -35,8 +37,10 @@ final class SharedLoads {
     <T> T get(Object key, Supplier<T> loader) {
         while (true) {
             Load load = runOrJoin(key, loader);
+            long startNanos = System.nanoTime();
             load.running.lock();
             try {
+                Trace.waitedSince(startNanos, Phase.STORE);
                 if (load.failure != null) {
                     throw load.failure;
                 } else if (load.value != null) {

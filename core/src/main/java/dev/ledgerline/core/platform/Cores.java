@@ -66,7 +66,7 @@ public interface Cores extends AutoCloseable {
 
     /** Waits for a submitted job, and rethrows its failure as it is. */
     static <T> T await(Future<T> job) {
-        try {
+        try (Trace.Span unused = Trace.awaitOthers()) {
             return job.get();
         } catch (ExecutionException failed) {
             throw Loop.unchecked(failed.getCause() == null ? failed : failed.getCause());

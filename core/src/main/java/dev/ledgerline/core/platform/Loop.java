@@ -56,7 +56,9 @@ final class Loop {
     /** Ignores interrupts, because the jobs still running use buffers that the owner frees next. */
     void complete() {
         runRemaining();
-        finished.acquireUninterruptibly();
+        try (Trace.Span unused = Trace.awaitOthers()) {
+            finished.acquireUninterruptibly();
+        }
         job = null;
         Throwable thrown = failure.get();
         if (thrown != null) {

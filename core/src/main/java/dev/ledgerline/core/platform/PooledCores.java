@@ -60,12 +60,12 @@ final class PooledCores implements Cores {
             @Override
             public T get() throws InterruptedException, ExecutionException {
                 if (!isDone() && threads.contains(Thread.currentThread())) {
-                    run();
+                    Trace.carry(this).run();
                 }
                 return super.get();
             }
         };
-        if (!queue.add(priority, task)) {
+        if (!queue.add(priority, Trace.carry(task))) {
             task.run();
         }
         return task;
@@ -78,7 +78,7 @@ final class PooledCores implements Cores {
         }
         Loop loop = new Loop(count, job);
         for (int helper = 1; helper < Math.min(count, count()); helper++) {
-            queue.add(priority, () -> help(priority, loop));
+            queue.add(priority, Trace.carry(() -> help(priority, loop)));
         }
         loop.complete();
     }
@@ -87,7 +87,7 @@ final class PooledCores implements Cores {
     private void help(Priority priority, Loop loop) {
         while (loop.step()) {
             if (queue.hasWaiting()) {
-                queue.add(priority, () -> help(priority, loop));
+                queue.add(priority, Trace.carry(() -> help(priority, loop)));
                 return;
             }
         }
@@ -100,7 +100,7 @@ final class PooledCores implements Cores {
         }
         Loop loop = new Loop(count, job);
         int workers = 1;
-        while (workers < Math.min(count, STORE_THREADS) && offer(storeThreads, loop::runRemaining)) {
+        while (workers < Math.min(count, STORE_THREADS) && offer(storeThreads, Trace.carry(loop::runRemaining))) {
             workers++;
         }
         loop.complete();

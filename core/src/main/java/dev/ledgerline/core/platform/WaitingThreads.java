@@ -21,7 +21,7 @@ public final class WaitingThreads {
     public void runAll(List<Runnable> jobs) {
         List<FutureTask<Boolean>> tasks =
                 jobs.stream().map(job -> new FutureTask<>(job, true)).toList();
-        tasks.stream().skip(1).forEach(threads::execute);
+        tasks.stream().skip(1).map(Trace::carry).forEach(threads::execute);
         tasks.forEach(FutureTask::run);
         tasks.forEach(Cores::await);
     }

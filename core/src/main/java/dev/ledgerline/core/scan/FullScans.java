@@ -1,6 +1,8 @@
 package dev.ledgerline.core.scan;
 
+import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.scan.index.Indexer;
 import dev.ledgerline.core.scan.interval.FacetStreams;
 import java.time.Duration;
@@ -43,7 +45,7 @@ final class FullScans {
         if (scanning.getAndIncrement() == 0) {
             busySinceNanos = platform.nanoTime();
         }
-        turn.lock();
+        Trace.run(Phase.PERMIT, turn::lock);
         try {
             stretch.run();
         } finally {

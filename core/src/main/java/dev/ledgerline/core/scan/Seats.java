@@ -1,7 +1,9 @@
 package dev.ledgerline.core.scan;
 
 import dev.ledgerline.core.platform.Cores.Priority;
+import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.Trace;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
@@ -26,7 +28,7 @@ final class Seats {
 
     void whileSeated(Priority priority, Runnable work) {
         Semaphore seats = priority == Priority.URGENT ? urgent : bulk;
-        boolean seated = platform.acquire(seats, PATIENCE);
+        boolean seated = Trace.get(Phase.PERMIT, () -> platform.acquire(seats, PATIENCE));
         try {
             work.run();
         } finally {

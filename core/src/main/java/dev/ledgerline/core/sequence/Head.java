@@ -2,6 +2,8 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.replay.Replay;
 import dev.ledgerline.core.run.RunId;
@@ -53,7 +55,7 @@ public final class Head {
 
     /** A state that holds every slot that was in the log when this call began. */
     public TableState current() {
-        OptionalLong last = shortcut.get();
+        OptionalLong last = Trace.get(Phase.PROOF, shortcut);
         TableState known = peek();
         return last.isPresent() && known.slot() >= last.getAsLong() ? known : probe();
     }
@@ -66,7 +68,7 @@ public final class Head {
     /** Like {@link #current}, from the store alone. Callers that wait together share a probe. */
     public TableState probe() {
         Probe probe = new Probe();
-        if (!probes.await(probe, false)) {
+        if (!Trace.get(Phase.PROOF, () -> probes.await(probe, false))) {
             probes.withdraw(probe);
             throw Turns.tooLong("catching up with the log");
         }

@@ -6,7 +6,9 @@ import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
@@ -62,6 +64,7 @@ public final class Sequencer {
         final boolean mayBounce;
         final @Nullable Long onlyInTerm;
         boolean bounced;
+        long writeNanos;
         /** For a rider: the log's last slot at some moment after it came. */
         long lastSlot;
 
@@ -91,12 +94,13 @@ public final class Sequencer {
         for (int attempt = 1; ; attempt++) {
             proposal.prepare(head.peek());
             Ticket ticket = new Ticket(proposal, attempt < PREPARATIONS, confinement.get());
-            if (!queue.await(ticket, proposal.isUpkeep())) {
+            if (!Trace.get(Phase.TURN, () -> queue.await(ticket, proposal.isUpkeep()))) {
                 throw queue.withdraw(ticket)
                         ? LedgerlineException.busy(
                                 "The store is too slow to take more writes. Nothing was written. Try again.")
                         : outcomeUnknown("it is too slow");
             }
+            Trace.explain(Phase.TURN, Phase.WRITE, ticket.writeNanos);
             if (!ticket.bounced) {
                 return;
             }
@@ -200,7 +204,10 @@ public final class Sequencer {
             List<Entry> entries = new ArrayList<>();
             TableState draft = draft(base, group, entries);
             group.addAll(board(entries.isEmpty() ? base : draft));
+            long startNanos = platform.nanoTime();
             publish(base, draft, entries);
+            long writeNanos = platform.nanoTime() - startNanos;
+            group.forEach(ticket -> ticket.writeNanos = writeNanos);
         });
     }
 

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.store;
 
+import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Trace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -30,6 +32,7 @@ final class Transfers {
 
     /** Returns false if the file ends before the range does. */
     static boolean read(FileChannel file, long offset, byte[] into, int at, int length) throws IOException {
+        long startNanos = System.nanoTime();
         ByteBuffer buffer = borrow();
         try {
             for (int done = 0; done < length; ) {
@@ -43,6 +46,7 @@ final class Transfers {
             return true;
         } finally {
             giveBack(buffer);
+            Trace.waitedSince(startNanos, Phase.DISK);
         }
     }
 

@@ -3,6 +3,9 @@ package dev.ledgerline.server.http;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.ServerTiming;
+import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.scan.IndexPending;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.BufferBudget;
@@ -57,6 +60,7 @@ public final class Exchange implements Caller {
     private final AtomicBoolean ended = new AtomicBoolean();
     private final long startNanos = System.nanoTime();
 
+    private final Trace trace = new Trace(System::nanoTime);
     private String operation = "unknown";
     private String kind = "";
     private Parameters path = Parameters.NONE;
@@ -118,6 +122,10 @@ public final class Exchange implements Caller {
         return body;
     }
 
+    Trace trace() {
+        return trace;
+    }
+
     public Admission admission() {
         return traffic.admission();
     }
@@ -135,6 +143,7 @@ public final class Exchange implements Caller {
      * that throws {@link IndexPending} is run again later.
      */
     public void runIn(Lane lane, Runnable step) {
+        trace.idleIn(Phase.QUEUE);
         lane.enter(
                 this,
                 place -> resume(() -> {
@@ -148,6 +157,7 @@ public final class Exchange implements Caller {
 
     /** Waits with no place and no thread, so that plans on other columns go on, and the cores build the index. */
     private void postpone(IndexPending pending, Runnable again) {
+        trace.idleIn(Phase.INDEX);
         long leftNanos = LONGEST_POSTPONEMENT.toNanos() - (System.nanoTime() - startNanos);
         var unused = pending.built()
                 .orTimeout(leftNanos, TimeUnit.NANOSECONDS)
@@ -167,6 +177,7 @@ public final class Exchange implements Caller {
 
     /** Like {@link #runIn}, but keeps the place for the steps that follow. */
     public void moveTo(Lane lane, Runnable step) {
+        trace.idleIn(Phase.QUEUE);
         lane.enter(this, place -> {
             own(place);
             resume(step);
@@ -175,6 +186,7 @@ public final class Exchange implements Caller {
 
     /** Runs the next step of a request that holds a place. */
     public void resume(Runnable step) {
+        trace.idleIn(Phase.QUEUE);
         try {
             traffic.threads().execute(() -> attempt(step));
         } catch (RejectedExecutionException stopped) {
@@ -185,7 +197,7 @@ public final class Exchange implements Caller {
     /** Runs a step on this thread. Whatever it throws becomes the answer. */
     public void attempt(Runnable step) {
         try {
-            step.run();
+            trace.work(step);
         } catch (Throwable failure) {
             fail(Problem.of(failure), failure);
         }
@@ -231,6 +243,7 @@ public final class Exchange implements Caller {
 
     private void setStatus(int status) {
         response.setStatus(status);
+        setHeader(ServerTiming.HEADER, trace.timing().toHeader());
         if (!failed) {
             beforeSuccess.run();
         }
@@ -239,13 +252,14 @@ public final class Exchange implements Caller {
     /** Sends {@code content} as fast as the client takes it, then runs a step that must not block. */
     void write(List<ByteBuffer> content, boolean last, Runnable then) {
         Callback done = Callback.from(() -> attempt(then), failure -> resume(() -> abort(failure)));
-        new SlicedWrite(response, content, last, stall, done).iterate();
+        trace.idleIn(Phase.SEND);
+        Trace.run(Phase.SEND, new SlicedWrite(response, content, last, stall, done)::iterate);
     }
 
     void writeAndWait(ByteBuffer content) {
         Callback.Completable sent = new Callback.Completable();
         new SlicedWrite(response, List.of(content), false, stall, sent).iterate();
-        try {
+        try (Trace.Span unused = Trace.enter(Phase.SEND)) {
             sent.join();
         } catch (CompletionException e) {
             throw new LedgerlineException(ErrorCode.BAD_REQUEST, "The client stopped reading the reply.", e);
@@ -274,7 +288,7 @@ public final class Exchange implements Caller {
         if (ended.compareAndSet(false, true)) {
             release();
             if (!failed) {
-                traffic.observer().succeeded(operation, System.nanoTime() - startNanos);
+                traffic.observer().succeeded(operation, table(), trace);
             }
             body.discardRest(() -> {
                 traffic.remove(this);

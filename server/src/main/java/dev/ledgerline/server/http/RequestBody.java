@@ -2,6 +2,7 @@ package dev.ledgerline.server.http;
 
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.server.admission.BufferBudget;
 import java.time.Duration;
 import java.util.Arrays;
@@ -138,6 +139,7 @@ public final class RequestBody {
         while (!complete && length < wantedBytes) {
             Content.Chunk chunk = request.read();
             if (chunk == null) {
+                exchange.trace().idleIn(Phase.RECEIVE);
                 request.demand(() -> exchange.attempt(more));
                 return;
             }

@@ -84,6 +84,7 @@ public final class Monitor {
                 requests.plans.take()));
         if (++samplesTaken % SAMPLES_PER_LOG_PERIOD == 0) {
             requests.failureLog.endPeriod();
+            requests.slowLog.endPeriod();
         }
     }
 

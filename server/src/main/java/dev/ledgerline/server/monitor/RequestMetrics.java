@@ -1,11 +1,14 @@
 package dev.ledgerline.server.monitor;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.server.http.Observer;
 import dev.ledgerline.server.http.Problem;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and times requests. Thread-safe. */
@@ -18,11 +21,21 @@ public final class RequestMetrics implements Observer {
     final RecentLatency commits = new RecentLatency();
     final RecentLatency plans = new RecentLatency();
     final FailureLog failureLog = new FailureLog();
+    final SlowRequestLog slowLog = new SlowRequestLog();
 
     private final Histogram durations = Histogram.builder()
             .name("ledgerline_request_duration_seconds")
             .help("From a request's headers to the last byte of a successful reply, waiting included.")
             .labelNames("operation")
+            .classicOnly()
+            .classicUpperBounds(BUCKET_SECONDS)
+            .withoutExemplars()
+            .register(registry);
+
+    private final Histogram phases = Histogram.builder()
+            .name("ledgerline_request_phase_seconds")
+            .help("The time that a small plan or commit spent in a phase, if it spent any there.")
+            .labelNames("operation", "phase")
             .classicOnly()
             .classicUpperBounds(BUCKET_SECONDS)
             .withoutExemplars()
@@ -49,14 +62,20 @@ public final class RequestMetrics implements Observer {
     }
 
     @Override
-    public void succeeded(String operation, long nanos) {
+    public void succeeded(String operation, String table, Trace trace) {
+        Map<Phase, Long> spent = trace.nanosByPhase();
+        long nanos = spent.values().stream().mapToLong(Long::longValue).sum();
         String series = operation.replace("ByPost", "");
         durations.labelValues(series).observe(nanos / 1e9);
         if (series.equals("commit")) {
             commits.record(nanos);
         } else if (series.equals("plan")) {
             plans.record(nanos);
+        } else {
+            return; // The others may rightly take long.
         }
+        spent.forEach((phase, part) -> phases.labelValues(series, phase.label()).observe(part / 1e9));
+        slowLog.add(series, table, nanos, spent);
     }
 
     @Override

@@ -3,6 +3,9 @@ package dev.ledgerline.server.peer;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.ServerTiming;
+import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.table.PeerUnreachableException;
 import dev.ledgerline.core.table.Peers;
@@ -13,6 +16,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -83,6 +87,11 @@ public final class HttpPeers implements Peers, AutoCloseable {
                 .body(new BytesRequestContent(MediaTypes.BYTES, slices(message)));
         ContentResponse reply =
                 await(address, request, new CompletableResponseListener(request, PeerRoutes.MAX_MESSAGE_BYTES).send());
+        Map<String, Long> there =
+                ServerTiming.parse(reply.getHeaders().get(ServerTiming.HEADER)).micros();
+        for (Phase phase : Phase.values()) {
+            Trace.explain(Phase.FORWARD, phase, there.getOrDefault(phase.label(), 0L) * 1_000);
+        }
         if (reply.getStatus() != 200) {
             throw refusal(address, reply);
         }
@@ -136,7 +145,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
 
     private ContentResponse await(String address, Request request, CompletableFuture<ContentResponse> reply) {
         long startNanos = System.nanoTime();
-        try {
+        try (Trace.Span unused = Trace.enter(Phase.FORWARD)) {
             while (true) {
                 try {
                     return reply.get(Pings.INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
