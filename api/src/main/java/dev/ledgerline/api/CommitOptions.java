@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param serializable whether plain appends after {@code readVersion} conflict too
  * @param app names a streaming writer, together with {@code epoch}
  * @param epoch one at or below the app's last changes nothing and answers with the current version
+ * @param refuseRemoved whether adding a path that was removed, and that vacuum has not yet deleted, is a conflict
  */
 public record CommitOptions(
         @Nullable Long version,
@@ -22,47 +23,135 @@ public record CommitOptions(
         @Nullable String operation,
         @Nullable String author,
         @Nullable String app,
-        @Nullable Long epoch) {
+        @Nullable Long epoch,
+        boolean refuseRemoved) {
 
-    public static final CommitOptions NONE = new CommitOptions(null, null, null, null, false, null, null, null, null);
+    public static final CommitOptions NONE =
+            new CommitOptions(null, null, null, null, false, null, null, null, null, false);
 
     public CommitOptions withVersion(long version) {
         return new CommitOptions(
-                version, idempotencyKey, readVersion, where, serializable, operation, author, app, epoch);
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                refuseRemoved);
     }
 
     public CommitOptions withIdempotencyKey(@Nullable String idempotencyKey) {
         return new CommitOptions(
-                version, idempotencyKey, readVersion, where, serializable, operation, author, app, epoch);
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                refuseRemoved);
     }
 
     public CommitOptions withReadVersion(long readVersion) {
         return new CommitOptions(
-                version, idempotencyKey, readVersion, where, serializable, operation, author, app, epoch);
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                refuseRemoved);
     }
 
     public CommitOptions withWhere(@Nullable String where) {
         return new CommitOptions(
-                version, idempotencyKey, readVersion, where, serializable, operation, author, app, epoch);
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                refuseRemoved);
     }
 
     public CommitOptions withSerializable(boolean serializable) {
         return new CommitOptions(
-                version, idempotencyKey, readVersion, where, serializable, operation, author, app, epoch);
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                refuseRemoved);
     }
 
     public CommitOptions withOperation(@Nullable String operation) {
         return new CommitOptions(
-                version, idempotencyKey, readVersion, where, serializable, operation, author, app, epoch);
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                refuseRemoved);
     }
 
     public CommitOptions withAuthor(@Nullable String author) {
         return new CommitOptions(
-                version, idempotencyKey, readVersion, where, serializable, operation, author, app, epoch);
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                refuseRemoved);
     }
 
     public CommitOptions withEpoch(String app, long epoch) {
         return new CommitOptions(
-                version, idempotencyKey, readVersion, where, serializable, operation, author, app, epoch);
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                refuseRemoved);
+    }
+
+    public CommitOptions withRefuseRemoved(boolean refuseRemoved) {
+        return new CommitOptions(
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                refuseRemoved);
     }
 }

@@ -102,7 +102,8 @@ public final class TableClient {
                 .query("operation", options.operation())
                 .query("author", options.author())
                 .query("app", options.app())
-                .query("epoch", options.epoch());
+                .query("epoch", options.epoch())
+                .query("refuseRemoved", options.refuseRemoved() ? true : null);
     }
 
     /** Streams the files that {@code request} cannot rule out. The caller closes the plan. */

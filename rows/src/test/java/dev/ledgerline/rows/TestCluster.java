@@ -11,6 +11,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.append.AppendReport;
+import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.query.Query;
 import dev.ledgerline.server.Coordinator;
 import dev.ledgerline.server.CoordinatorConfig;
@@ -52,6 +53,16 @@ public final class TestCluster implements AutoCloseable {
 
     public AppendReport append(String table, String text) {
         return rows.append(table, List.of(file(text)), AppendOptions.DEFAULTS);
+    }
+
+    /** Stores a query's rows under a table's folder, commits nothing, and returns the file's location. */
+    public String putParquet(String table, String path, String select) {
+        try (Engine engine = Engine.open()) {
+            Path file = engine.scratch().newPath();
+            engine.execute("COPY (" + select + ") TO '" + file + "' (FORMAT parquet)");
+            store(table).putFile(path, file);
+        }
+        return store(table).location() + "/" + path;
     }
 
     public List<String> select(String sql) {

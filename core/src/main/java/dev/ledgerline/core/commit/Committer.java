@@ -6,9 +6,11 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.replay.Versions;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Proposal;
@@ -89,6 +91,7 @@ public final class Committer {
             checkpointer.relieve();
             resolution.prepare(recent.files());
             isClaimed(recent);
+            resolution.adds().search(removalsToAvoid(recent));
             try {
                 singleUse.advance(table.head().peek());
                 followRead();
@@ -185,6 +188,7 @@ public final class Committer {
             if (isClaimed(draft)) {
                 throw conflict("The commit adds a path whose file vacuum is deleting. Use a new name.", draft);
             }
+            resolution.requireNoneRevived(draft.files(), removalsToAvoid(draft), draft.version());
             if (expired != null) {
                 throw expired;
             }
@@ -246,6 +250,11 @@ public final class Committer {
             List<Claim> claims = state.layout().claims();
             return !claims.isEmpty()
                     && resolution.adds().meets(claims.stream().map(Claim::ref).toList());
+        }
+
+        /** Expired records count too, since their files are in the store until vacuum drops both. */
+        private List<RunRef> removalsToAvoid(TableState state) {
+            return options.refuseRemoved() ? DatedRun.refs(state.layout().removals()) : List.of();
         }
 
         private LedgerlineException conflict(String reason, TableState draft) {

@@ -6,6 +6,8 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sort.Change;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -14,6 +16,8 @@ import org.roaringbitmap.RoaringBitmap;
 public final class Resolution {
     /** With less memory for commits, adds and removes are looked up one after the other. */
     private static final long SIDE_BY_SIDE_BYTES = 32 << 20;
+
+    private static final int NAMED_PATHS = 10;
 
     private final Storage storage;
     private final Change change;
@@ -86,6 +90,30 @@ public final class Resolution {
         long notLive = removes.size() - Rows.count(killed);
         if (notLive != 0) {
             throw LedgerlineException.conflict(describe(notLive, killed, snapshot, version), version);
+        }
+    }
+
+    /** Refuses the change as a conflict if a path to add is in one of the runs of removal records, and is not live. */
+    public void requireNoneRevived(Snapshot snapshot, List<RunRef> removals, long version) {
+        if (!adds.meets(removals)) {
+            return;
+        }
+        PathSet livePaths = new PathSet(storage, snapshot.openOnly(adds.liveRowsIn(snapshot), storage));
+        Set<String> revived = new TreeSet<>();
+        for (RunRef records : removals) {
+            if (!adds.rowsIn(records).isEmpty()) {
+                RoaringBitmap rows = RoaringBitmap.andNot(adds.rowsIn(records), livePaths.rowsIn(records));
+                EntryCursor entries = storage.runs().open(records).entries(rows);
+                while (revived.size() < NAMED_PATHS && entries.advance()) {
+                    revived.add(entries.path());
+                }
+            }
+        }
+        if (!revived.isEmpty()) {
+            throw LedgerlineException.conflict(
+                    "These files were in the table before, and have been removed: " + String.join(", ", revived)
+                            + (revived.size() < NAMED_PATHS ? "." : ", and perhaps more.") + " Nothing was written.",
+                    version);
         }
     }
 

@@ -85,7 +85,7 @@ public final class Append {
         try (Engine engine = Engine.open()) {
             List<DataFile> entries = new Registration(engine, info).entriesOf(locations);
             return new AppendReport(
-                    commit(info, entries), Footer.rowsOf(entries), entries.size(), null, List.of(), false);
+                    commitOnce(info, entries), Footer.rowsOf(entries), entries.size(), null, List.of(), false);
         }
     }
 
@@ -143,15 +143,30 @@ public final class Append {
 
     private long commitOrDiscard(TableInfo info, NewFiles stored) {
         try {
-            return commit(info, stored.entries());
+            return commit(info, stored.entries(), options.commit());
         } catch (LedgerlineException e) {
             stored.discardIfRefused(e);
             throw e;
         }
     }
 
-    private long commit(TableInfo info, List<DataFile> entries) {
-        CommitOptions commit = options.commit();
+    /** A removed file's rows may live on in others, and its name may by now hold new rows. Only the user knows. */
+    private long commitOnce(TableInfo info, List<DataFile> entries) {
+        try {
+            return commit(info, entries, options.commit().withRefuseRemoved(true));
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.CONFLICT) {
+                throw e;
+            }
+            throw LedgerlineException.conflict(
+                    e.detail() + " When optimize, merge or delete removes a file, its rows move to other files, so"
+                            + " leave it out. If a removed file holds rows that the table lacks, give it a new name,"
+                            + " or append it without --register.",
+                    e.currentVersion().orElse(info.version()));
+        }
+    }
+
+    private long commit(TableInfo info, List<DataFile> entries, CommitOptions commit) {
         if (entries.isEmpty() && commit.epoch() == null) {
             return info.version();
         }

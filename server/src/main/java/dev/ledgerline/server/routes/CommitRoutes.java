@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits and restores. */
 record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
-    private static final String OPTIONS = "?version&readVersion&where&isolation&operation&author&app&epoch";
+    private static final String OPTIONS =
+            "?version&readVersion&where&isolation&operation&author&app&epoch&refuseRemoved";
 
     record RestoreRequest(@Nullable Long version) {}
 
@@ -64,7 +65,8 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 query.optionalText("operation"),
                 query.optionalText("author"),
                 query.optionalText("app"),
-                query.optionalNumber("epoch"));
+                query.optionalNumber("epoch"),
+                query.flag("refuseRemoved"));
     }
 
     static @Nullable String keyOf(Exchange exchange) {
