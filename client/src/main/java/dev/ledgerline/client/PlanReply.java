@@ -22,6 +22,10 @@ record PlanReply(Response response, long version) {
         });
     }
 
+    String tableId() {
+        return VersionFloor.tableId(response);
+    }
+
     InputStream bytes(PlanFormat format) {
         return new WholePlanStream(response.body(), format);
     }

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
@@ -18,8 +17,8 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.VacuumReport;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.client.transport.Request;
+import dev.ledgerline.client.transport.Response;
 import dev.ledgerline.client.transport.Transport;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -31,7 +30,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One table. Thread-safe. A read of the newest version is never older than one that this client returned before. */
+/**
+ * The table of one name, or after {@link #withId} one table. Thread-safe. A read of the newest version is never older
+ * than one that this client returned before.
+ */
 public final class TableClient {
     private static final Duration LONG_POLL = Duration.ofSeconds(20);
 
@@ -45,8 +47,22 @@ public final class TableClient {
         }
         this.name = name;
         this.transport = transport;
-        this.routes = new TableRoutes(transport, "/v1/tables/" + Request.encode(name), floor);
+        this.routes = new TableRoutes(transport, "/v1/tables/" + Request.encode(name), floor, null);
         transport.testFitnessWith(routes.path());
+    }
+
+    private TableClient(String name, TableRoutes routes) {
+        this.name = name;
+        this.transport = routes.transport();
+        this.routes = routes;
+    }
+
+    /**
+     * A handle whose calls get {@code not_found} once the table of this {@linkplain TableInfo#id id} is dropped, even if
+     * another has taken its name. Use it for work of several calls, such as a read and the commit that rests on it.
+     */
+    public TableClient withId(String id) {
+        return new TableClient(name, routes.pinnedTo(id));
     }
 
     public String name() {
@@ -54,19 +70,7 @@ public final class TableClient {
     }
 
     void create(TableDefinition definition) {
-        try {
-            routes.version(routes.write("PUT", "").json(definition).unrepeatable());
-        } catch (Refusal refusal) {
-            if (!metItself(refusal, ErrorCode.CONFLICT)
-                    || !describe().definition().equals(definition)) {
-                throw refusal;
-            }
-        }
-    }
-
-    /** Whether a write that has no idempotency key may have been refused because it had already happened. */
-    private static boolean metItself(Refusal refusal, ErrorCode code) {
-        return refusal.followsLostReply() && refusal.code() == code;
+        routes.version(TableRoutes.keyed(routes.write("PUT", ""), null).json(definition));
     }
 
     public TableInfo describe() {
@@ -90,8 +94,8 @@ public final class TableClient {
 
     /** Give an idempotency key of your own if the commit may be repeated after this process has crashed. */
     public long commit(Actions actions, CommitOptions options) {
-        return routes.version(
-                actions.attachTo(commitRequest("/commits", options).query("version", options.version())));
+        Request request = actions.attachTo(commitRequest("/commits", options).query("version", options.version()));
+        return routes.change(request, options.version() == null && options.readVersion() == null, routes::version);
     }
 
     private Request commitRequest(String route, CommitOptions options) {
@@ -108,10 +112,14 @@ public final class TableClient {
 
     /** Streams the files that {@code request} cannot rule out. The caller closes the plan. */
     public Plan plan(PlanRequest request) {
-        boolean bounded = request.from() != null || request.to() != null;
+        return plan(request, request.from() != null || request.to() != null);
+    }
+
+    private Plan plan(PlanRequest request, boolean bounded) {
+        PlanReply first = planReply(request, PlanFormat.JSON_LINES);
         return new Plan(
-                planReply(request, PlanFormat.JSON_LINES),
-                version -> planReply(request.at(At.version(version)), PlanFormat.JSON_LINES),
+                first,
+                version -> withId(first.tableId()).planReply(request.at(At.version(version)), PlanFormat.JSON_LINES),
                 bounded);
     }
 
@@ -144,8 +152,7 @@ public final class TableClient {
 
     /** Streams one split of the plan at {@code version}, and resumes wherever a connection breaks. */
     public Plan plan(PlanRequest request, long version, Split split) {
-        PlanRequest pinned = request.at(At.version(version)).within(split);
-        return Plan.ofPinned(() -> planReply(pinned, PlanFormat.JSON_LINES));
+        return plan(request.at(At.version(version)).within(split), true);
     }
 
     /** What each level of pruning removes from a plan. */
@@ -220,44 +227,34 @@ public final class TableClient {
 
     /** Adds columns or changes the retention, and returns a version that has the change. */
     public long alter(TableChange change) {
-        try {
-            return routes.version(routes.write("PATCH", "").json(change).unrepeatable());
-        } catch (Refusal refusal) {
-            if (metItself(refusal, ErrorCode.BAD_REQUEST)
-                    && !change.addColumns().isEmpty()) {
-                TableInfo table = describe();
-                if (table.schema().containsAll(change.addColumns())) {
-                    return table.version();
-                }
-            }
-            throw refusal;
-        }
+        return routes.change(TableRoutes.keyed(routes.write("PATCH", ""), null).json(change), true, routes::version);
     }
 
     /** Commits a new version that has the files of an earlier one. */
     public long restore(long version, CommitOptions options) {
-        return routes.version(commitRequest("/restore", options)
-                .json(Map.of("version", version))
-                .lengthy());
+        return routes.change(
+                commitRequest("/restore", options)
+                        .json(Map.of("version", version))
+                        .lengthy(),
+                true,
+                routes::version);
     }
 
     public void drop() {
-        try {
-            transport.send(routes.write("DELETE", "").unrepeatable());
-        } catch (Refusal refusal) {
-            if (!metItself(refusal, ErrorCode.NOT_FOUND)) {
-                throw refusal;
-            }
-        }
+        routes.change(
+                TableRoutes.keyed(routes.write("DELETE", ""), null),
+                true,
+                request -> transport.send(request, Response::status));
     }
 
     /** Plans a merge. Its tasks and its commit are reached through {@link #merge}. */
     public MergeInfo openMerge(MergeRequest request) {
-        return transport.send(
+        return routes.change(
                 TableRoutes.keyed(routes.write("POST", "/merges"), null)
                         .json(request)
                         .lengthy(),
-                MergeInfo.class);
+                request.readVersion() == null,
+                named -> transport.send(named, MergeInfo.class));
     }
 
     public MergeClient merge(String id) {
@@ -283,14 +280,17 @@ public final class TableClient {
      * may see a path twice, and the report counts the last round only.
      */
     public VacuumReport vacuum(boolean dryRun, Consumer<String> deleted) {
-        return transport.send(
-                routes.read("POST", "/vacuum").query("dryRun", dryRun).lengthy(), reply -> {
-                    ActionReader lines = new ActionReader(reply.body());
-                    while (lines.advance() != ActionReader.Kind.END) {
-                        lines.requireMore();
-                        deleted.accept(lines.removedPath());
-                    }
-                    return Json.mapper().treeToValue(lines.object(), VacuumReport.class);
-                });
+        Transport.Reader<VacuumReport> reader = reply -> {
+            ActionReader lines = new ActionReader(reply.body());
+            while (lines.advance() != ActionReader.Kind.END) {
+                lines.requireMore();
+                deleted.accept(lines.removedPath());
+            }
+            return Json.mapper().treeToValue(lines.object(), VacuumReport.class);
+        };
+        return routes.change(
+                routes.read("POST", "/vacuum").query("dryRun", dryRun).lengthy(),
+                true,
+                request -> transport.send(request, reader));
     }
 }

@@ -4,22 +4,82 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.client.transport.Request;
 import dev.ledgerline.client.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** What the parts of the client that talk about one table share. */
-record TableRoutes(Transport transport, String path, VersionFloor floor) {
+/**
+ * What the parts of the client that talk about one table share.
+ *
+ * @param pinnedId the only table that requests may reach; null for whichever has the name
+ */
+record TableRoutes(
+        Transport transport,
+        String path,
+        VersionFloor floor,
+        @Nullable String pinnedId) {
+    TableRoutes pinnedTo(String id) {
+        return new TableRoutes(transport, path, floor, id);
+    }
 
     Request read(String method, String route) {
-        return Request.read(method, path + route);
+        return pinned(Request.read(method, path + route));
     }
 
     Request write(String method, String route) {
-        return Request.write(method, path + route);
+        return pinned(Request.write(method, path + route));
+    }
+
+    private Request pinned(Request request) {
+        return pinnedId == null ? request : request.header(VersionFloor.TABLE_ID, pinnedId);
+    }
+
+    /**
+     * Sends a request that changes the table. Every copy of it names the table's id, so that one which is held up
+     * cannot reach the next table of this name.
+     *
+     * @param anyTable whether it makes as much sense for a table that took the name before this call
+     */
+    <T> T change(Request request, boolean anyTable, Function<Request, T> send) {
+        String id = pinnedId != null ? pinnedId : floor.tableId().isEmpty() ? newestId() : floor.tableId();
+        try {
+            return send.apply(request.with(VersionFloor.TABLE_ID, id));
+        } catch (Refusal refusal) {
+            if (refusal.code() != ErrorCode.NOT_FOUND) {
+                throw refusal;
+            } else if (refusal.followsLostReply()) {
+                throw isGone(id)
+                        ? new LedgerlineException(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                refusal.detail() + " The write may have happened before that.")
+                        : refusal;
+            }
+            String newest = pinnedId == null ? newestId() : id;
+            if (!anyTable || newest.equals(id)) {
+                throw refusal;
+            }
+            return pinnedTo(newest).change(request, false, send);
+        }
+    }
+
+    private boolean isGone(String id) {
+        try {
+            return !newestId().equals(id);
+        } catch (LedgerlineException e) {
+            return true;
+        }
+    }
+
+    private String newestId() {
+        return transport.send(Request.read("GET", path), reply -> {
+            floor.raise(reply, reply.json(JsonNode.class).path("version").asLong());
+            return VersionFloor.tableId(reply);
+        });
     }
 
     /** Sends a write that answers with a version. */

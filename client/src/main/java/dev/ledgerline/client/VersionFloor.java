@@ -9,6 +9,8 @@ import java.util.Objects;
  * it; this holds them to that, for instance when one URL leads to a copy of the store. Thread-safe.
  */
 final class VersionFloor {
+    static final String TABLE_ID = "Ledgerline-Table-Id";
+
     /** The id is kept because a table that is dropped and created again rightly starts over. */
     private record Seen(String tableId, long version) {}
 
@@ -39,7 +41,12 @@ final class VersionFloor {
         }
     }
 
+    /** The table that last answered, or the empty string. */
+    String tableId() {
+        return highest.tableId();
+    }
+
     static String tableId(Response reply) {
-        return Objects.requireNonNullElse(reply.header("Ledgerline-Table-Id"), "");
+        return Objects.requireNonNullElse(reply.header(TABLE_ID), "");
     }
 }

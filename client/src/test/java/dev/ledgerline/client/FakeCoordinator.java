@@ -27,6 +27,10 @@ final class FakeCoordinator implements AutoCloseable {
         String key() {
             return headers.get("idempotency-key");
         }
+
+        String tableId() {
+            return headers.get("ledgerline-table-id");
+        }
     }
 
     interface Script {

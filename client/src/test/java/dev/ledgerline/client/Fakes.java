@@ -41,7 +41,7 @@ abstract class Fakes {
     }
 
     TableClient table(FakeCoordinator... coordinators) {
-        return client(Duration.ofSeconds(30), coordinators).table("t");
+        return client(Duration.ofSeconds(30), coordinators).table("t").withId("first");
     }
 
     static LedgerlineException failureOf(Runnable call) {

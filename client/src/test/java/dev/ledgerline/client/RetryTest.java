@@ -65,8 +65,8 @@ class RetryTest extends Fakes {
     void givingUpAfterALostReplyNamesTheKeyToRepeatWith() throws IOException {
         FakeCoordinator fake = answering(null, problem(ErrorCode.BUSY));
 
-        LedgerlineException failure =
-                failureOf(() -> client(Duration.ofMillis(200), fake).table("t").commit(ONE_FILE));
+        LedgerlineException failure = failureOf(() ->
+                client(Duration.ofMillis(200), fake).table("t").withId("first").commit(ONE_FILE));
 
         assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
         assertThat(failure.detail()).contains(fake.received.get(0).key());
@@ -75,7 +75,8 @@ class RetryTest extends Fakes {
     @Test
     void givingUpOnRefusalsAloneSaysThatNothingWasWritten() throws IOException {
         TableClient table = client(Duration.ofMillis(200), answering(problem(ErrorCode.BUSY)))
-                .table("t");
+                .table("t")
+                .withId("first");
 
         assertThat(failureOf(() -> table.commit(ONE_FILE)).code()).isEqualTo(ErrorCode.BUSY);
     }
@@ -116,10 +117,41 @@ class RetryTest extends Fakes {
     }
 
     @Test
-    void aDropThatMeetsItselfSucceedsAndOneThatFindsNothingFails() throws IOException {
-        table(answering(null, problem(ErrorCode.NOT_FOUND))).drop();
+    void everyCopyOfADropCarriesOneKeyAndTheTablesId() throws IOException {
+        FakeCoordinator fake = answering(version(3), problem(ErrorCode.OUTCOME_UNKNOWN), version(3));
+        client(Duration.ofSeconds(30), fake).table("t").drop();
 
-        assertThat(failureOf(table(answering(problem(ErrorCode.NOT_FOUND)))::drop)
+        List<Received> copies = fake.received.stream()
+                .filter(request -> request.method().equals("DELETE"))
+                .toList();
+        assertThat(copies)
+                .extracting(Received::key)
+                .hasSize(2)
+                .doesNotContainNull()
+                .containsOnly(copies.get(0).key());
+        assertThat(copies).extracting(Received::tableId).containsOnly("first");
+    }
+
+    @Test
+    void aCommitFollowsTheNameToANewTableOnlyIfNoCopyCanHaveReachedTheOld() throws IOException {
+        String second = version(0).replace("first", "second");
+        FakeCoordinator refusing = answering(version(3), problem(ErrorCode.NOT_FOUND), second);
+        client(Duration.ofSeconds(30), refusing).table("t").commit(ONE_FILE);
+        assertThat(refusing.received).extracting(Received::tableId).containsExactly(null, "first", null, "second");
+
+        FakeCoordinator unsure =
+                answering(version(3), problem(ErrorCode.OUTCOME_UNKNOWN), problem(ErrorCode.NOT_FOUND), second);
+        TableClient table = client(Duration.ofSeconds(30), unsure).table("t");
+        assertThat(failureOf(() -> table.commit(ONE_FILE)).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(unsure.received).extracting(Received::tableId).doesNotContain("second");
+    }
+
+    @Test
+    void aCommitThatRestsOnAReadNeverFollowsTheName() throws IOException {
+        FakeCoordinator fake =
+                answering(version(3), problem(ErrorCode.NOT_FOUND), version(5).replace("first", "second"));
+        TableClient table = client(Duration.ofSeconds(30), fake).table("t");
+        assertThat(failureOf(() -> table.commit(ONE_FILE, CommitOptions.NONE.withReadVersion(3)))
                         .code())
                 .isEqualTo(ErrorCode.NOT_FOUND);
     }
@@ -127,7 +159,7 @@ class RetryTest extends Fakes {
     @Test
     void usersTextStaysInsideItsPartOfTheRequest() throws IOException {
         FakeCoordinator fake = answering(version(1));
-        TableClient table = client(Duration.ZERO, fake).table("a b?c");
+        TableClient table = client(Duration.ZERO, fake).table("a b?c").withId("first");
 
         table.commit(ONE_FILE, CommitOptions.NONE.withAuthor("Zoë&version=3 +"));
 

@@ -27,7 +27,7 @@ final class Attempt {
         this.request = request;
         this.race = race;
         // An idle connection may have been closed from the other end, which looks just like a lost reply.
-        this.connection = endpoint.connection(!request.isRepeatable());
+        this.connection = endpoint.connection();
         this.reused = connection.isConnected();
     }
 

@@ -63,7 +63,7 @@ final class Call<T> {
             transport.noteContact();
             if (reply.status() / 100 != 2) {
                 retryAfterMillis = retryAfterMillis(reply);
-                throw Refusal.of(reply, replyLost);
+                throw Refusal.of(reply, replyLost || race.wasHedged());
             }
             transport.noteReply(reply);
             return reader.read(reply);

@@ -44,8 +44,8 @@ final class Endpoint {
     }
 
     /** The most recently used idle connection, or one that is not yet connected. */
-    Connection connection(boolean fresh) {
-        Connection connection = fresh ? null : idle.pollFirst();
+    Connection connection() {
+        Connection connection = idle.pollFirst();
         return connection == null ? new Connection() : connection;
     }
 

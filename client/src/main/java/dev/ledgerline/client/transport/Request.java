@@ -29,7 +29,6 @@ public final class Request {
     private @Nullable Body body;
     private long bodyBytes;
     private boolean hedged = true;
-    private boolean repeatable = true;
 
     private Request(String method, String path, boolean write) {
         this.method = method;
@@ -67,6 +66,16 @@ public final class Request {
         return this;
     }
 
+    /** A copy with this header, which leaves a request that has been sent as it is. */
+    public Request with(String name, String value) {
+        Request copy = new Request(method, target(), write);
+        copy.headers.putAll(headers);
+        copy.body = body;
+        copy.bodyBytes = bodyBytes;
+        copy.hedged = hedged;
+        return copy.header(name, value);
+    }
+
     static String headerValue(String name, String value) {
         if (value.isBlank() || !value.chars().allMatch(c -> c >= ' ' && c <= '~')) {
             throw LedgerlineException.badRequest("The " + name + " must be printable ASCII, and not blank.");
@@ -97,12 +106,6 @@ public final class Request {
         return this;
     }
 
-    /** Marks a write that a second copy would not be recognised as, so that none is sent without need. */
-    public Request unrepeatable() {
-        repeatable = false;
-        return lengthy();
-    }
-
     String method() {
         return method;
     }
@@ -131,9 +134,5 @@ public final class Request {
 
     boolean isHedged() {
         return hedged;
-    }
-
-    boolean isRepeatable() {
-        return repeatable;
     }
 }

@@ -37,7 +37,7 @@ public record CommitRequest(
     private static final int MAX_TEXT_LENGTH = 256;
 
     public static CommitRequest of(String tableId, Change change, CommitOptions options, Platform platform) {
-        requireShort("Idempotency-Key", options.idempotencyKey());
+
         requireShort("operation", options.operation());
         requireShort("author", options.author());
         requireShort("app", options.app());
@@ -48,8 +48,7 @@ public record CommitRequest(
             throw LedgerlineException.badRequest(
                     "A commit's where and isolation describe a read, so give its readVersion too.");
         }
-        String given = options.idempotencyKey();
-        String key = given == null ? KeySearch.mint(platform) : KeySearch.hash("client:" + given);
+        String key = KeySearch.hashOrMint("client", options.idempotencyKey(), platform);
         return new CommitRequest(tableId, change, options, key, null, null, null, false, null);
     }
 

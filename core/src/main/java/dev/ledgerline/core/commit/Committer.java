@@ -131,9 +131,7 @@ public final class Committer {
 
         @Override
         public List<Entry> decide(TableState draft) {
-            if (!isOurTable(draft)) {
-                throw LedgerlineException.notFound("The table " + table.name() + " was dropped. Nothing was written.");
-            }
+            table.requireSame(draft, request.tableId());
             // The key comes before any conflict: a repeated remove would find its own path dead.
             Receipt earlier = key.findIn(draft.layout());
             if (earlier != null) {

@@ -43,7 +43,16 @@ public final class KeySearch {
         }
     }
 
-    /** A key for a commit that came without one, so that it is applied once however often it is passed on. */
+    /**
+     * The hash of a client's key for one kind of write. A write without a key gets one, so that it takes effect once
+     * however often it is passed on.
+     */
+    public static String hashOrMint(String kind, @Nullable String given, Platform platform) {
+        CommitRequest.requireShort("Idempotency-Key", given);
+        return given == null ? mint(platform) : hash(kind + ":" + given);
+    }
+
+    /** A key that nobody has used. */
     public static String mint(Platform platform) {
         return HexFormat.of().toHexDigits(platform.randomLong())
                 + HexFormat.of().toHexDigits(platform.randomLong());

@@ -29,7 +29,11 @@ public enum Envelope {
     MESSAGE('M');
 
     private static final int MAGIC = 0x4C444752;
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte FORMAT_VERSION = 2;
+
+    /** Version 2 only adds components, so one decoder reads both. */
+    private static final byte OLDEST_FORMAT_VERSION = 1;
+
     private static final int HEADER_BYTES = 6;
 
     private final byte tag;
@@ -62,11 +66,11 @@ public enum Envelope {
         if (kindOf(bytes) != this || ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES) != checksum(bytes)) {
             throw new CorruptException(objectName, "its checksum does not match");
         }
-        if (bytes[5] != FORMAT_VERSION) {
+        if (bytes[5] < OLDEST_FORMAT_VERSION || bytes[5] > FORMAT_VERSION) {
             // Not a CorruptException: falling back past an intact object would undo a newer release's work.
             throw new LedgerlineException(
                     ErrorCode.INTERNAL,
-                    objectName + " has format version " + bytes[5] + ", but this release reads only version "
+                    objectName + " has format version " + bytes[5] + ", but this release reads only up to version "
                             + FORMAT_VERSION + ". Upgrade Ledgerline.");
         }
         try {

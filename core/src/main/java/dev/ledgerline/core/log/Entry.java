@@ -9,6 +9,7 @@ import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.sort.Change;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,19 @@ public sealed interface Entry {
     /** The sequencer stopped, and the next one need not wait for it. */
     record Resigned() implements Entry {}
 
-    /** Version 0. A table that is dropped and created again goes on in the same log. */
-    record Created(String id, TableDefinition definition, long timeMillis) implements Entry {}
+    /**
+     * Version 0. A table that is dropped and created again goes on in the same log.
+     *
+     * @param key the hash of its idempotency key; absent in format 1
+     */
+    record Created(
+            String id,
+            TableDefinition definition,
+            long timeMillis,
+            @Nullable String key) implements Entry {}
 
-    record Dropped() implements Entry {}
+    /** The table's end, with a key like that of {@link Created}. */
+    record Dropped(@Nullable String key) implements Entry {}
 
     /**
      * A version.
@@ -72,8 +82,22 @@ public sealed interface Entry {
     /** How far a streaming writer has got. */
     record Epoch(String app, long number) {}
 
-    /** A merge that may still commit. */
-    record MergeOpened(RunId id, long readVersion, int tasks, boolean forWorkers) implements Entry {}
+    /**
+     * A merge that may still commit.
+     *
+     * @param timeMillis from which its key is kept; absent in format 1, which kept none
+     */
+    record MergeOpened(
+            RunId id,
+            long readVersion,
+            int tasks,
+            boolean forWorkers,
+            @Nullable Long timeMillis) implements Entry {
+        /** The hash of the opening's idempotency key, from which the id was made. */
+        public static String keyOf(RunId id) {
+            return HexFormat.of().toHexDigits(id.high()) + HexFormat.of().toHexDigits(id.low());
+        }
+    }
 
     record MergeAbandoned(RunId id) implements Entry {}
 
@@ -88,8 +112,18 @@ public sealed interface Entry {
     /** Runs of records were merged or dropped. */
     record RecordsRewritten(Shelf shelf, List<RunId> inputs, List<DatedRun> outputs) implements Entry {}
 
-    /** The idempotency keys of the versions from {@code firstVersion} to the run's newest are now in {@code run}. */
-    record KeysSaved(long firstVersion, DatedRun run) implements Entry {}
+    /**
+     * The oldest unsaved receipts are now in {@code run}, as many as it counts.
+     *
+     * @param firstKey with {@code firstVersion}, names the first of them; absent in format 1, where the version does
+     */
+    record KeysSaved(long firstVersion, @Nullable String firstKey, DatedRun run) implements Entry {
+        public boolean fits(List<Receipt> unsaved) {
+            return unsaved.size() >= run.count()
+                    && unsaved.get(0).version() == firstVersion
+                    && (firstKey == null || firstKey.equals(unsaved.get(0).key()));
+        }
+    }
 
     /** The root of this version and slot is durable. */
     record Checkpointed(long version, long slot) implements Entry {}

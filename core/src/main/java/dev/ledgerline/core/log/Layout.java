@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /**
  * Where a version's files and records lie. Checkpoints and compaction change the layout but never its meaning.
  *
- * @param receipts of the commits whose keys are not yet in {@code keys}, oldest first
+ * @param receipts of the writes whose keys are not yet in {@code keys}, oldest first
  */
 public record Layout(
         Snapshot files, List<DatedRun> removals, List<DatedRun> keys, List<Claim> claims, List<Receipt> receipts) {

@@ -1,9 +1,10 @@
 package dev.ledgerline.core.log;
 
 /**
- * What is remembered of a commit in order to answer its repetition.
+ * What is remembered of a commit, or of a merge's opening, in order to answer its repetition.
  *
  * @param key the hash of its idempotency key
- * @param digest of its actions
+ * @param digest of a commit's actions, or the slot in the merge's id
+ * @param version the table's version after it
  */
 public record Receipt(String key, long digest, long version, long timeMillis) {}

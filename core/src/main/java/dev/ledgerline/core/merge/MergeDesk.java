@@ -14,6 +14,7 @@ import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Findings;
 import dev.ledgerline.core.snapshot.Storage;
@@ -23,8 +24,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -59,22 +62,14 @@ public final class MergeDesk {
         return receipt == null ? null : receipt.version();
     }
 
-    /** Each attempt to open a merge stores its plan under an id of its own. Those of one key end alike. */
-    public static RunId newId(Storage storage, long bornSlot, MergeRequest request, @Nullable String key) {
-        RunId id = storage.newId(bornSlot);
+    /** The id for an attempt to open a merge. All attempts with one key and request differ only in their slots. */
+    public static RunId newId(Storage storage, TableState state, MergeRequest request, @Nullable String key) {
         if (key == null) {
-            return id;
+            return storage.newId(state.slot());
         }
         CommitRequest.requireShort("Idempotency-Key", key);
         String meaning = new String(Json.toBytes(List.of(key, request)), StandardCharsets.UTF_8);
-        return new RunId(bornSlot, id.high(), CommitRequest.digestOf(meaning));
-    }
-
-    /** The open merge that this attempt made, or else another with its key. */
-    public static Optional<Entry.MergeOpened> openedLike(TableState state, RunId attempt) {
-        return state.merges().stream()
-                .filter(merge -> merge.id().low() == attempt.low())
-                .findFirst();
+        return new RunId(state.slot(), CommitRequest.digestOf(state.id() + meaning), CommitRequest.digestOf(meaning));
     }
 
     public static LedgerlineException notOpen(Object id) {
@@ -82,9 +77,15 @@ public final class MergeDesk {
                 "There is no open merge " + id + ". It may have been abandoned or have expired.");
     }
 
-    public void open(Entry.MergeOpened merge) {
-        table.sequencer().submit(draft -> {
-            if (openedLike(draft.requireTable(table.name()), merge.id()).isPresent()) {
+    /** Returns the merge that the key has opened, now or before. */
+    public RunId open(String tableId, Entry.MergeOpened merge) {
+        OpeningSearch search = new OpeningSearch(table.storage(), merge.id());
+        AtomicReference<RunId> opened = new AtomicReference<>(merge.id());
+        table.sequencer().submit(Proposal.of(search::findIn, draft -> {
+            table.requireSame(draft, tableId);
+            RunId earlier = search.findIn(draft);
+            opened.set(Objects.requireNonNullElse(earlier, merge.id()));
+            if (earlier != null) {
                 return List.of();
             }
             TableLog.requireFresh(draft, merge.id().bornSlot());
@@ -96,7 +97,8 @@ public final class MergeDesk {
                         "The table has " + MAX_OPEN_MERGES + " open merges. Commit or abandon one.");
             }
             return List.of(merge);
-        });
+        }));
+        return Objects.requireNonNull(opened.get());
     }
 
     /** Abandoning twice is fine; abandoning after the commit is a conflict. */

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.merge;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.commit.Handles;
@@ -38,8 +39,9 @@ public final class MergeObjects {
         this.id = id;
     }
 
-    public void writePlan(MergePlan plan) {
-        Envelope.MERGE_PLAN.create(storage.store(), id.objectName("plan"), plan);
+    /** Returns the plan that counts, since two attempts at one opening can share an id. */
+    public MergePlan writePlan(MergePlan plan) {
+        return Envelope.MERGE_PLAN.create(storage.store(), id.objectName("plan"), plan) ? plan : plan();
     }
 
     public MergePlan plan() {
@@ -54,7 +56,14 @@ public final class MergeObjects {
         Change stored =
                 new Change(stored(result.adds()), stored(result.removes()), result.dataChange(), result.digest());
         SingleUse.reserveForTask(storage, stored, id, task);
-        Envelope.TASK_RESULT.create(storage.store(), id.objectName(RESULT + task), stored);
+        try {
+            Envelope.TASK_RESULT.create(storage.store(), id.objectName(RESULT + task), stored);
+        } catch (LedgerlineException e) {
+            throw new LedgerlineException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The store did not confirm the result (" + e.detail() + "). Send it again.",
+                    e);
+        }
     }
 
     public Change result(int task) {

@@ -67,6 +67,7 @@ public final class Relayout {
     /** Like the other, but leaves out the tail of {@code earlier}, whose fold must be applied first. */
     public static Relayout foldingTailSince(Storage storage, TableState earlier, TableState state, long bornSlot) {
         Set<RunId> before = earlier.layout().runs().map(RunRef::id).collect(Collectors.toSet());
+        Set<Receipt> receiptsBefore = Set.copyOf(earlier.layout().receipts());
         Layout layout = state.layout();
         Layout since = new Layout(
                 new Snapshot(layout.files().inline().stream()
@@ -78,7 +79,7 @@ public final class Relayout {
                 List.of(),
                 List.of(),
                 layout.receipts().stream()
-                        .filter(receipt -> receipt.version() > earlier.version())
+                        .filter(receipt -> !receiptsBefore.contains(receipt))
                         .toList());
         return foldingTail(storage, since, state.definition(), bornSlot);
     }
@@ -162,8 +163,7 @@ public final class Relayout {
             List<RunId> inputs = rewritten.inputs();
             return Swap.countHeld(layout.shelf(rewritten.shelf()), DatedRun::id, inputs) == inputs.size();
         }
-        List<Receipt> receipts = layout.receipts();
-        return !receipts.isEmpty() && receipts.get(0).version() == ((Entry.KeysSaved) entry).firstVersion();
+        return ((Entry.KeysSaved) entry).fits(layout.receipts());
     }
 
     private static Entry mergeRecords(
@@ -183,9 +183,12 @@ public final class Relayout {
             writer.append(rows);
             RunRef ref = Objects.requireNonNull(writer.finish());
             storage.runs().open(ref).verifyChecksums(() -> {});
-            Receipt last = receipts.get(receipts.size() - 1);
+            Receipt first = receipts.get(0);
+            long newestMillis =
+                    receipts.stream().mapToLong(Receipt::timeMillis).max().orElseThrow();
+            long newestVersion = receipts.get(receipts.size() - 1).version();
             return new Entry.KeysSaved(
-                    receipts.get(0).version(), new DatedRun(ref, receipts.size(), last.timeMillis(), last.version()));
+                    first.version(), first.key(), new DatedRun(ref, receipts.size(), newestMillis, newestVersion));
         }
     }
 }

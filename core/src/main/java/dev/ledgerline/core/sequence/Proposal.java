@@ -3,6 +3,7 @@ package dev.ledgerline.core.sequence;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Something that wants into the log. */
 @FunctionalInterface
@@ -29,6 +30,21 @@ public interface Proposal {
     /** Whether this goes before those that are waiting, because they in turn wait for it when it falls behind. */
     default boolean isUpkeep() {
         return false;
+    }
+
+    /** A proposal whose reads of the store {@code prepare} does ahead. */
+    static Proposal of(Consumer<TableState> prepare, Proposal decide) {
+        return new Proposal() {
+            @Override
+            public void prepare(TableState recent) {
+                prepare.accept(recent);
+            }
+
+            @Override
+            public List<Entry> decide(TableState draft) {
+                return decide.decide(draft);
+            }
+        };
     }
 
     /** {@linkplain #isUpkeep Upkeep} that holds whatever the draft is. */

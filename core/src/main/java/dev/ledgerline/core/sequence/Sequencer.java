@@ -329,8 +329,16 @@ public final class Sequencer {
                 if (platform.nanoTime() - deadline > 0) {
                     throw outcomeUnknown(e.detail());
                 }
-                platform.sleep(RESEND_PAUSE);
+                pauseBeforeResend();
             }
+        }
+    }
+
+    private void pauseBeforeResend() {
+        try {
+            platform.sleep(RESEND_PAUSE);
+        } catch (LedgerlineException interrupted) {
+            throw outcomeUnknown("the coordinator is stopping");
         }
     }
 

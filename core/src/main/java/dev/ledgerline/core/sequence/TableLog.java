@@ -10,8 +10,13 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The parts that read and write one table's log, wired together. */
+/**
+ * The parts that read and write one table's log, wired together.
+ *
+ * @param pin null for background work, which serves whichever table has the name
+ */
 public record TableLog(
         String name,
         Storage storage,
@@ -20,7 +25,8 @@ public record TableLog(
         History history,
         Versions versions,
         Head head,
-        Sequencer sequencer) {
+        Sequencer sequencer,
+        @Nullable TablePin pin) {
     public static TableLog open(Store root, String name, Resources resources) {
         Storage storage = Storage.of(root, name, resources);
         Log log = new Log(storage);
@@ -28,12 +34,29 @@ public record TableLog(
         History history = new History(storage, log, roots);
         Head head = new Head(storage, log, history);
         Versions versions = new Versions(log, resources.platform());
-        return new TableLog(name, storage, log, roots, history, versions, head, new Sequencer(storage, log, head));
+        return new TableLog(
+                name, storage, log, roots, history, versions, head, new Sequencer(storage, log, head), null);
+    }
+
+    /** The same log as one request sees it. */
+    public TableLog pinned(TablePin to) {
+        return new TableLog(name, storage, log, roots, history, versions, head, sequencer, to);
     }
 
     /** The newest state of the table, which must exist. */
     public TableState current() {
-        return head.current().requireTable(name);
+        TableState state = head.current().requireTable(name);
+        if (pin != null) {
+            pin.require(state.id());
+        }
+        return state;
+    }
+
+    /** Refuses a write that was meant for a table that has been dropped. */
+    public void requireSame(TableState draft, String tableId) {
+        if (!draft.exists() || !draft.id().equals(tableId)) {
+            throw LedgerlineException.notFound("The table " + name + " was dropped. Nothing was written.");
+        }
     }
 
     /** The state at {@code version}, whether or not retention has expired it. */

@@ -37,23 +37,25 @@ public record TableState(
     public static final TableState BLANK =
             new TableState(-1, 0, 0, null, null, Layout.EMPTY, List.of(), Map.of(), Upkeep.NONE);
 
-    /** Which table this is. {@code createdSlot} orders the tables that had this name. */
-    public record Identity(String id, long createdSlot, TableDefinition definition, boolean dropped) {}
-
     public boolean exists() {
-        return identity != null && !identity.dropped;
+        return identity != null && !identity.dropped();
     }
 
     public String id() {
-        return Objects.requireNonNull(identity).id;
+        return requireIdentity().id();
     }
 
     public TableDefinition definition() {
-        return Objects.requireNonNull(identity).definition;
+        return requireIdentity().definition();
     }
 
     public long createdSlot() {
-        return identity == null ? 0 : identity.createdSlot;
+        return identity == null ? 0 : identity.createdSlot();
+    }
+
+    /** The id of the table that the create or drop with this key was for, or null if there was none. */
+    public @Nullable String tableOfKey(String key) {
+        return identity == null ? null : identity.tableOfKey(key);
     }
 
     public Snapshot files() {
@@ -126,6 +128,10 @@ public record TableState(
     /** This draft, to which nothing has been applied yet, as the state that it came from. */
     public TableState beforeThisSlot() {
         return new TableState(slot - 1, version, timeMillis, sequencer, identity, layout, merges, epochs, upkeep);
+    }
+
+    Identity requireIdentity() {
+        return Objects.requireNonNull(identity);
     }
 
     TableState withSequencer(Entry.@Nullable Fence next) {

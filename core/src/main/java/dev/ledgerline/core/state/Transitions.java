@@ -83,15 +83,13 @@ public final class Transitions {
         } else if (entry instanceof Entry.Resigned) {
             return state.withSequencer(null);
         } else if (entry instanceof Entry.Created created) {
-            TableState.Identity identity =
-                    new TableState.Identity(created.id(), state.slot(), created.definition(), false);
+            Identity identity = Identity.created(state.identity(), created, state.slot());
             return emptied(state, 0, created.timeMillis(), identity, upkeep.forNewTable(state.slot()));
-        } else if (entry instanceof Entry.Dropped) {
-            TableState.Identity identity =
-                    new TableState.Identity(state.id(), state.createdSlot(), state.definition(), true);
+        } else if (entry instanceof Entry.Dropped dropped) {
+            Identity identity = state.requireIdentity().after(dropped);
             return emptied(state, state.version(), state.timeMillis(), identity, upkeep);
         } else if (entry instanceof Entry.MergeOpened opened) {
-            return state.withMerges(plus(state.merges(), List.of(opened)));
+            return openMerge(state, opened);
         } else if (entry instanceof Entry.MergeAbandoned abandoned) {
             return state.withMerges(without(state.merges(), abandoned.id()));
         } else if (entry instanceof Entry.FilesRewritten rewritten) {
@@ -115,7 +113,7 @@ public final class Transitions {
     }
 
     private static TableState emptied(
-            TableState state, long version, long timeMillis, TableState.Identity identity, Upkeep upkeep) {
+            TableState state, long version, long timeMillis, Identity identity, Upkeep upkeep) {
         return new TableState(
                 state.slot(),
                 version,
@@ -140,9 +138,7 @@ public final class Transitions {
                 commit.version(),
                 commit.timeMillis(),
                 state.sequencer(),
-                definition == null
-                        ? state.identity()
-                        : new TableState.Identity(state.id(), state.createdSlot(), definition, false),
+                definition == null ? state.identity() : state.requireIdentity().withDefinition(definition),
                 commit(state.layout(), commit),
                 commit.merge() == null ? state.merges() : without(state.merges(), commit.merge()),
                 epochs,
@@ -165,6 +161,16 @@ public final class Transitions {
                 layout.keys(),
                 layout.claims(),
                 plus(layout.receipts(), List.of(receipt)));
+    }
+
+    private static TableState openMerge(TableState state, Entry.MergeOpened merge) {
+        Layout layout = state.layout();
+        RunId id = merge.id();
+        List<Receipt> receipt = merge.timeMillis() == null
+                ? List.of()
+                : List.of(new Receipt(Entry.MergeOpened.keyOf(id), id.bornSlot(), state.version(), merge.timeMillis()));
+        return state.withMerges(plus(state.merges(), List.of(merge)))
+                .withLayout(layout.withReceipts(plus(layout.receipts(), receipt)));
     }
 
     private TableState rewriteFiles(TableState state, Entry.FilesRewritten entry) {
@@ -196,12 +202,10 @@ public final class Transitions {
         Layout layout = state.layout();
         List<Receipt> receipts = layout.receipts();
         DatedRun run = entry.run();
-        if (receipts.isEmpty() || receipts.get(0).version() != entry.firstVersion() || avoided.test(run.id())) {
+        if (!entry.fits(receipts) || avoided.test(run.id())) {
             return DatedRun.ids(layout.keys()).contains(run.id()) ? state : diverge(state);
         }
-        List<Receipt> unsaved = receipts.stream()
-                .filter(receipt -> receipt.version() > run.newestVersion())
-                .toList();
+        List<Receipt> unsaved = List.copyOf(receipts.subList((int) run.count(), receipts.size()));
         return state.withLayout(
                 layout.withShelf(Shelf.KEYS, plus(layout.keys(), List.of(run))).withReceipts(unsaved));
     }

@@ -26,7 +26,7 @@ final class Chronicle {
 
     CommitView creation(TableState head) {
         table.versions().requireRetained(head, 0);
-        return new CommitView(head.id(), creationInfo(head), head.definition(), List.of(), List.of());
+        return new CommitView(creationInfo(head), head.definition(), List.of(), List.of());
     }
 
     List<CommitView> commits(TableState head, long first, long last) {
@@ -35,8 +35,7 @@ final class Chronicle {
         AtomicLong bytes = new AtomicLong();
         table.versions().forEachWhile(head, first - 1, Math.min(last, head.version()), commit -> {
             Change change = commit.change();
-            found.add(new CommitView(
-                    head.id(), commit.info(), head.definition(), open(change.adds()), open(change.removes())));
+            found.add(new CommitView(commit.info(), head.definition(), open(change.adds()), open(change.removes())));
             return bytes.addAndGet(VIEW_BYTES + commit.inlineBytes()) < COMMITS_AT_ONCE_BYTES;
         });
         return found;

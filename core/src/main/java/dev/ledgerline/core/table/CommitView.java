@@ -6,5 +6,4 @@ import dev.ledgerline.core.run.Run;
 import java.util.List;
 
 /** The actions of one version. */
-public record CommitView(
-        String tableId, CommitInfo info, TableDefinition definition, List<Run> adds, List<Run> removes) {}
+public record CommitView(CommitInfo info, TableDefinition definition, List<Run> adds, List<Run> removes) {}

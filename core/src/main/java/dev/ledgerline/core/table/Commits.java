@@ -11,6 +11,7 @@ import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -28,6 +29,7 @@ final class Commits {
             Set.of(ErrorCode.BAD_REQUEST, ErrorCode.NOT_FOUND, ErrorCode.CONFLICT);
 
     private final TableLog table;
+    private final TablePin pin;
     private final Storage storage;
     private final Planner planner;
     private final Router router;
@@ -35,6 +37,7 @@ final class Commits {
 
     Commits(TableLog table, Planner planner, Scout scout, Router router) {
         this.table = table;
+        this.pin = Objects.requireNonNull(table.pin());
         this.storage = table.storage();
         this.planner = planner;
         this.router = router;
@@ -47,20 +50,23 @@ final class Commits {
 
     long commit(Change change, CommitOptions options) {
         TableState known = table.head().peek();
-        TableState state = known.exists() ? known : table.current();
+        TableState state = known.exists() && known.id().equals(pin.id()) ? known : table.current();
         return send(state, CommitRequest.of(state.id(), change, options, storage.platform()));
     }
 
     /** The lines are read by the columns that this process knows of, and again if the sequencer knows better. */
     long commitLines(byte[] lines, int length, CommitOptions options) {
         TableState known = table.head().peek();
-        if (!known.exists()) {
+        if (!known.exists() || !pin.allows(known.id())) {
             return commit(read(table.current(), lines, length), options);
         }
         try {
             CommitRequest request =
                     CommitRequest.of(known.id(), read(known, lines, length), options, storage.platform());
-            return send(known, request.readByColumns(known.definition().schema().size()));
+            long version = send(
+                    known, request.readByColumns(known.definition().schema().size()));
+            pin.require(known.id());
+            return version;
         } catch (LedgerlineException e) {
             if (!REFUSALS.contains(e.code())) {
                 throw e;

@@ -7,6 +7,7 @@ import dev.ledgerline.core.commit.Committer;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.MergeDesk;
 import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Findings;
 import dev.ledgerline.core.state.TableState;
@@ -15,6 +16,8 @@ import dev.ledgerline.core.upkeep.Cleaner;
 import dev.ledgerline.core.upkeep.Compactor;
 import dev.ledgerline.core.vacuum.Claims;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +43,13 @@ final class Desk {
         this.claims = new Claims(table);
     }
 
-    void create(String id, TableDefinition definition) {
-        table.sequencer().submit(draft -> {
-            if (!draft.exists()) {
-                return List.of(new Entry.Created(id, definition, table.nowMillis()));
-            } else if (draft.id().equals(id)) {
-                return List.of();
+    /** Returns the id of the table that {@code key} has created, now or before. */
+    String create(String key, String id, TableDefinition definition) {
+        return once(key, id, draft -> {
+            if (draft.exists()) {
+                throw exists(table.name(), draft);
             }
-            throw exists(table.name(), draft);
+            return List.of(new Entry.Created(id, definition, table.nowMillis(), key));
         });
     }
 
@@ -55,9 +57,21 @@ final class Desk {
         return LedgerlineException.conflict("The table " + name + " exists already.", state.version());
     }
 
-    void drop(String id) {
-        table.sequencer()
-                .submit(draft -> draft.exists() && draft.id().equals(id) ? List.of(new Entry.Dropped()) : List.of());
+    /** Returns the id of the table that {@code key} has dropped, now or before. */
+    String drop(String key, String id) {
+        return once(key, id, draft -> {
+            table.requireSame(draft, id);
+            return List.of(new Entry.Dropped(key));
+        });
+    }
+
+    private String once(String key, String id, Proposal write) {
+        AtomicReference<@Nullable String> earlier = new AtomicReference<>();
+        table.sequencer().submit(draft -> {
+            earlier.set(draft.tableOfKey(key));
+            return earlier.get() == null ? write.decide(draft) : List.of();
+        });
+        return Objects.requireNonNullElse(earlier.get(), id);
     }
 
     long commit(CommitRequest request, @Nullable Findings findings) {

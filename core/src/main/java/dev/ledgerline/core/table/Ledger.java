@@ -1,8 +1,10 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.scan.Planner;
@@ -13,6 +15,7 @@ import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.upkeep.Compactor;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +53,7 @@ public final class Ledger implements AutoCloseable {
     private final Resources resources;
     private final Peers peers;
     private final Planner planner;
-    private final Map<String, Table> tables = new ConcurrentSkipListMap<>();
+    private final Map<String, OpenTable> tables = new ConcurrentSkipListMap<>();
     private final AtomicInteger leaseTurn = new AtomicInteger();
     private volatile long nextDiscoveryNanos;
 
@@ -74,29 +78,37 @@ public final class Ledger implements AutoCloseable {
     }
 
     public Table create(String name, TableDefinition definition) {
-        Table table = opened(requireName(name));
-        TableState state = table.log().head().current();
-        if (state.exists()) {
-            throw Desk.exists(name, state);
-        }
-        Platform platform = resources.platform();
-        table.router()
-                .send(new Request.Create(
-                        new UUID(platform.randomLong(), platform.randomLong()).toString(), definition));
-        table.log().head().current();
-        return table;
+        return create(name, definition, null);
     }
 
-    /** The table of this name. If it has been dropped, its calls say so. */
-    public Table table(String name) {
-        Table table = tables.get(requireName(name));
-        if (table != null) {
-            return table;
+    /** A repeat with the same key and definition gives the table that the first made, even if that has been dropped. */
+    public Table create(String name, TableDefinition definition, @Nullable String key) {
+        OpenTable table = opened(requireName(name));
+        Platform platform = resources.platform();
+        String hash = KeySearch.hashOrMint(
+                "create " + new String(Json.toBytes(definition), StandardCharsets.UTF_8), key, platform);
+        TableState state = table.log().head().current();
+        String id = state.tableOfKey(hash);
+        if (id == null && state.exists()) {
+            throw Desk.exists(name, state);
+        } else if (id == null) {
+            String fresh = new UUID(platform.randomLong(), platform.randomLong()).toString();
+            id = table.router().ask(new Request.Create(hash, fresh, definition)).tableId();
         }
-        if (!hasLog(name)) {
+        return new Table(table, id);
+    }
+
+    /** The table that has this name when the handle is first used. If there is none, its calls say so. */
+    public Table table(String name) {
+        return table(name, null);
+    }
+
+    /** The table of this name and {@linkplain Table#id id}, or of any id if that is null. */
+    public Table table(String name, @Nullable String id) {
+        if (!tables.containsKey(requireName(name)) && !hasLog(name)) {
             throw LedgerlineException.notFound("There is no table named " + name + ".");
         }
-        return opened(name);
+        return new Table(opened(name), id);
     }
 
     /** The names of the tables, in order. */
@@ -111,13 +123,13 @@ public final class Ledger implements AutoCloseable {
 
     /** Answers {@link Peers#slotsAfter}. */
     public byte[] slotsAfter(String table, Feed.Question question) {
-        Table open = tables.get(table);
+        OpenTable open = tables.get(table);
         return open == null ? new byte[0] : open.feed().answer(question);
     }
 
     /** A task for a worker. Tables take turns. */
     public Optional<Lease> lease() {
-        List<Table> open = new ArrayList<>(tables.values());
+        List<OpenTable> open = new ArrayList<>(tables.values());
         Collections.rotate(open, leaseTurn.incrementAndGet());
         Duration pause = LEASE_PAUSE.multipliedBy(Math.min(10, 1 + open.size() / 10));
         return open.stream()
@@ -173,7 +185,7 @@ public final class Ledger implements AutoCloseable {
 
     /** Hands each table over, so that the next write elsewhere need not wait. Reads go on working. */
     public void resign() {
-        for (Table table : tables.values()) {
+        for (OpenTable table : tables.values()) {
             try {
                 table.log().sequencer().resign();
             } catch (LedgerlineException e) {
@@ -196,7 +208,7 @@ public final class Ledger implements AutoCloseable {
         return resources.platform();
     }
 
-    Collection<Table> openTables() {
+    Collection<OpenTable> openTables() {
         return tables.values();
     }
 
@@ -240,7 +252,7 @@ public final class Ledger implements AutoCloseable {
 
     private boolean forEachTable(Predicate<Chores> work) {
         boolean worked = false;
-        for (Table table : tables.values()) {
+        for (OpenTable table : tables.values()) {
             worked |= work.test(table.chores());
         }
         return worked;
@@ -268,9 +280,9 @@ public final class Ledger implements AutoCloseable {
         return folder.read(Log.nameOf(0)) != null || !folder.list("", "", 1).isEmpty();
     }
 
-    private Table opened(String name) {
+    private OpenTable opened(String name) {
         return tables.computeIfAbsent(
-                name, unused -> new Table(root, name, resources, planner, peers, this::maxTailBytes));
+                name, unused -> new OpenTable(root, name, resources, planner, peers, this::maxTailBytes));
     }
 
     /** The tails of all tables together stay within a small part of the memory. */

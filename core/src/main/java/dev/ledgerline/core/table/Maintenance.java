@@ -40,7 +40,7 @@ public final class Maintenance implements AutoCloseable {
     /** Only the thread that opens tables uses it, once that has started. */
     private int tablesStaffed;
 
-    private record Kind(String name, int mostThreads, Duration pause, Rounds<Table> rounds) {}
+    private record Kind(String name, int mostThreads, Duration pause, Rounds<OpenTable> rounds) {}
 
     private Maintenance(Ledger ledger) {
         this.ledger = ledger;
@@ -93,7 +93,7 @@ public final class Maintenance implements AutoCloseable {
         }
     }
 
-    private Duration follow(Table table) {
+    private Duration follow(OpenTable table) {
         table.chores().follow();
         TableLog log = table.log();
         long quietMillis = log.nowMillis() - log.head().peek().timeMillis();
@@ -117,7 +117,7 @@ public final class Maintenance implements AutoCloseable {
         return kind(name, mostThreads, pause, table -> work.test(table.chores()) ? Duration.ZERO : pause);
     }
 
-    private Kind kind(String name, int mostThreads, Duration pause, Function<Table, Duration> work) {
+    private Kind kind(String name, int mostThreads, Duration pause, Function<OpenTable, Duration> work) {
         return new Kind(name, mostThreads, pause, new Rounds<>(platform::nanoTime, work));
     }
 

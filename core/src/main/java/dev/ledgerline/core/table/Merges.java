@@ -11,6 +11,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.MergeDesk;
 import dev.ledgerline.core.merge.MergeObjects;
 import dev.ledgerline.core.merge.MergePlan;
+import dev.ledgerline.core.merge.OpeningSearch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.scan.Splits;
@@ -49,30 +50,33 @@ public final class Merges {
         return open(request, null);
     }
 
-    /** A repeat with the same key and request gives the merge that the first opened, for as long as that is open. */
+    /** A repeat with the same key and request opens nothing, and is answered as {@link #get} of the first would be. */
     public MergeInfo open(MergeRequest request, @Nullable String key) {
         requireValid(request);
-        RunId id = MergeDesk.newId(storage, table.current().slot(), request, key);
-        MergePlan plan = recovery.around(() -> {
-            TableState head = table.current();
-            long readVersion = Objects.requireNonNullElse(request.readVersion(), head.version());
-            table.versions().requireRetained(head, readVersion);
-            Condition where = Condition.parse(request.where(), head.definition());
-            Splits splits =
-                    planner.split(storage.open(table.at(head, readVersion).files()), where, request.tasks());
-            return new MergePlan(request, readVersion, splits.files(), splits.ranges());
-        });
-        new MergeObjects(storage, id).writePlan(plan);
+        TableState state = table.current();
+        RunId id = MergeDesk.newId(storage, state, request, key);
+        RunId earlier = recovery.around(() -> new OpeningSearch(storage, id).findIn(table.current()));
+        if (earlier != null) {
+            return get(earlier.toString());
+        }
+        MergePlan plan = new MergeObjects(storage, id).writePlan(recovery.around(() -> plan(request)));
         int tasks = plan.tasks().size();
-        router.send(
-                new Request.OpenMerge(new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null)));
-        MergeInfo own = info(id, plan, IntStream.range(0, tasks).boxed().toList(), null);
-        return key == null
-                ? own
-                : recovery.around(() -> MergeDesk.openedLike(table.current(), id)
-                        .filter(first -> !first.id().equals(id))
-                        .map(this::info)
-                        .orElse(own));
+        Entry.MergeOpened entry =
+                new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, table.nowMillis());
+        RunId opened = Objects.requireNonNull(
+                router.ask(new Request.OpenMerge(state.id(), entry)).job());
+        return opened.equals(id)
+                ? info(id, plan, IntStream.range(0, tasks).boxed().toList(), null)
+                : get(opened.toString());
+    }
+
+    private MergePlan plan(MergeRequest request) {
+        TableState head = table.current();
+        long readVersion = Objects.requireNonNullElse(request.readVersion(), head.version());
+        table.versions().requireRetained(head, readVersion);
+        Condition where = Condition.parse(request.where(), head.definition());
+        Splits splits = planner.split(storage.open(table.at(head, readVersion).files()), where, request.tasks());
+        return new MergePlan(request, readVersion, splits.files(), splits.ranges());
     }
 
     public MergeInfo get(String id) {

@@ -30,7 +30,7 @@ public interface Peers {
      * Has the peer run {@link Ledger#receive}, and waits for as long as it shows signs of life.
      *
      * @throws PeerUnreachableException if it refuses the connection or falls silent
-     * @throws UnreadableRequestException if it cannot decode the request
+     *
      */
     byte[] call(String address, String table, byte[] request);
 

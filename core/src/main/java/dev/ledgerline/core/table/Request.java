@@ -17,34 +17,39 @@ sealed interface Request {
     /** The answer where there is no version or task to give. */
     long NOTHING = -1;
 
-    /** A number, and the compaction that was handed out or the run that is shown, if any. */
+    /** A number, and the compaction or merge, the run or the table that the request was about, if any. */
     record Answer(
-            long number, @Nullable RunId job, @Nullable RunRef run) {
+            long number,
+            @Nullable RunId job,
+            @Nullable RunRef run,
+            @Nullable String tableId) {
         static Answer of(long number) {
-            return new Answer(number, null, null);
+            return new Answer(number, null, null, null);
+        }
+
+        static Answer ofJob(@Nullable RunId job) {
+            return new Answer(0, job, null, null);
+        }
+
+        static Answer ofTable(String id) {
+            return new Answer(0, null, null, id);
         }
     }
 
     Answer answer(Desk desk);
 
-    /** The same without its shortcuts, which earlier releases cannot decode. */
-    default Request plain() {
-        return this;
-    }
-
-    record Create(String id, TableDefinition definition) implements Request {
+    /** Answered with the id of the table that this key has created, now or before. */
+    record Create(String key, String id, TableDefinition definition) implements Request {
         @Override
         public Answer answer(Desk desk) {
-            desk.create(id, definition);
-            return Answer.of(0);
+            return Answer.ofTable(desk.create(key, id, definition));
         }
     }
 
-    record Drop(String id) implements Request {
+    record Drop(String key, String id) implements Request {
         @Override
         public Answer answer(Desk desk) {
-            desk.drop(id);
-            return Answer.of(NOTHING);
+            return Answer.ofTable(desk.drop(key, id));
         }
     }
 
@@ -57,11 +62,6 @@ sealed interface Request {
         public Answer answer(Desk desk) {
             return Answer.of(desk.commit(commit, findings));
         }
-
-        @Override
-        public Request plain() {
-            return new Commit(commit, null);
-        }
     }
 
     record Checkpoint(boolean full) implements Request {
@@ -71,11 +71,10 @@ sealed interface Request {
         }
     }
 
-    record OpenMerge(Entry.MergeOpened merge) implements Request {
+    record OpenMerge(String tableId, Entry.MergeOpened merge) implements Request {
         @Override
         public Answer answer(Desk desk) {
-            desk.merges().open(merge);
-            return Answer.of(NOTHING);
+            return Answer.ofJob(desk.merges().open(tableId, merge));
         }
     }
 
@@ -83,11 +82,6 @@ sealed interface Request {
         @Override
         public Answer answer(Desk desk) {
             return Answer.of(desk.merges().commit(id, findings));
-        }
-
-        @Override
-        public Request plain() {
-            return new CommitMerge(id, null);
         }
     }
 
@@ -110,7 +104,7 @@ sealed interface Request {
     record TakeCompaction() implements Request {
         @Override
         public Answer answer(Desk desk) {
-            return new Answer(0, desk.compactor().offers().take(), null);
+            return Answer.ofJob(desk.compactor().offers().take());
         }
     }
 
@@ -120,7 +114,7 @@ sealed interface Request {
             @Nullable RunId ready) implements Request {
         @Override
         public Answer answer(Desk desk) {
-            return new Answer(0, null, desk.compactor().previews(lane).visit(coordinator, ready));
+            return new Answer(0, null, desk.compactor().previews(lane).visit(coordinator, ready), null);
         }
     }
 

@@ -36,7 +36,6 @@ final class Router {
     private final Desk desk;
     private final Recovery recovery;
     private final Silence silence = new Silence();
-    private volatile Entry.@Nullable Fence ofEarlierRelease;
 
     /** A request for the sequencer of one term, which the next fence makes void. */
     private record Forwarded(long term, Request request) {}
@@ -59,8 +58,9 @@ final class Router {
         try {
             return delivery.run();
         } catch (LedgerlineException e) {
-            // "Nothing was written" would be true only of the last attempt.
-            throw delivery.inDoubt && e.code() == ErrorCode.BUSY ? outcomeUnknown(e.detail()) : e;
+            // "Nothing was written" would be true only of the last attempt. These two come before the look for its key.
+            boolean tellsNothing = e.code() == ErrorCode.BUSY || e.code() == ErrorCode.NOT_FOUND;
+            throw delivery.inDoubt && tellsNothing ? outcomeUnknown(e.detail()) : e;
         }
     }
 
@@ -77,18 +77,9 @@ final class Router {
     }
 
     private Reply call(Entry.Fence sequencer, Request request) {
-        boolean plainly = sequencer.equals(ofEarlierRelease);
-        byte[] sealed = Envelope.MESSAGE.seal(new Forwarded(sequencer.term(), plainly ? request.plain() : request));
-        try {
-            byte[] message = peers.call(sequencer.address(), table.name(), sealed);
-            return Envelope.MESSAGE.open("the reply of " + sequencer.address(), message, Reply.class);
-        } catch (UnreadableRequestException e) {
-            if (plainly) {
-                throw e;
-            }
-            ofEarlierRelease = sequencer;
-            return call(sequencer, request);
-        }
+        byte[] sealed = Envelope.MESSAGE.seal(new Forwarded(sequencer.term(), request));
+        byte[] message = peers.call(sequencer.address(), table.name(), sealed);
+        return Envelope.MESSAGE.open("the reply of " + sequencer.address(), message, Reply.class);
     }
 
     /** A request is passed on once only, so that no copy of it outlives its sender's takeover. */

@@ -3,85 +3,66 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.commit.Handles;
+import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.scan.Planner;
-import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Resources;
-import dev.ledgerline.core.store.Store;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table. Every call is answered from a state that holds all that was acknowledged or served, by any coordinator,
  * before the call began. Calls block, and are thread-safe.
+ *
+ * <p>A handle stays with the table that it was asked for or first met. Once that is dropped its calls get
+ * {@code not_found}, even if another table has taken the name.
  */
 public final class Table {
     public static final int MAX_HISTORY = 10_000;
 
+    private final OpenTable shared;
+    private final TablePin pin;
     private final TableLog table;
     private final Storage storage;
-    private final Store dataFiles;
-
     private final Recovery recovery;
     private final Router router;
-    private final Feed feed;
-    private final Chores chores;
-    private final Merges merges;
-    private final Vacuum vacuum;
     private final Commits commits;
     private final Chronicle chronicle;
-    private final CompactionLeases compactionLeases;
-    private final LeaseGate leaseGate;
-    private final SharedJob<VerifyReport> verification;
 
-    Table(Store root, String name, Resources resources, Planner planner, Peers peers, LongSupplier maxTailBytes) {
-        this.table = TableLog.open(root, name, resources);
+    Table(OpenTable shared, @Nullable String id) {
+        this.shared = shared;
+        this.pin = new TablePin(shared.name(), id);
+        this.table = shared.log().pinned(pin);
         this.storage = table.storage();
-
-        this.recovery = new Recovery(table);
-        Desk desk = new Desk(table, planner, maxTailBytes);
-        this.router = new Router(table, peers, desk, recovery);
-        this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
-        Warmer warmer = new Warmer(table, planner, router, peers);
-        Scout scout = new Scout(table, warmer::isWarm);
-        this.chores = new Chores(table, desk, router, feed, recovery, warmer, peers);
-        this.merges = new Merges(table, planner, scout, router, recovery);
-        this.dataFiles = root.under(name);
-        this.vacuum = new Vacuum(table, dataFiles, router, recovery);
-        this.commits = new Commits(table, planner, scout, router);
+        this.recovery = shared.recovery();
+        this.router = shared.router();
+        this.commits = shared.commits(table);
         this.chronicle = new Chronicle(table);
-        this.compactionLeases = new CompactionLeases(table, router);
-        this.leaseGate = new LeaseGate(storage.platform()::nanoTime);
-        this.verification = new SharedJob<>(storage.platform(), () -> Verifier.verify(table));
     }
 
     public String name() {
         return table.name();
     }
 
-    /** Tells this table from earlier ones of the same name, as of the last call that was answered. */
+    /** Tells this table from others of the same name. Reads the log only if no call has been answered yet. */
     public String id() {
-        return table.head().peek().id();
+        String id = pin.id();
+        return id == null ? table.current().id() : id;
     }
 
     public TableInfo describe(At at) {
@@ -95,7 +76,7 @@ public final class Table {
                         state.upkeep().checkpointVersion(),
                         state.definition(),
                         state.id(),
-                        dataFiles.location(),
+                        shared.dataFiles().location(),
                         head.slot(),
                         head.sequencerAddress(),
                         state.files().runs().size(),
@@ -165,7 +146,27 @@ public final class Table {
 
     /** Ends the table. Its data files stay where they are. */
     public void drop() {
-        router.send(new Request.Drop(table.current().id()));
+        drop(null);
+    }
+
+    /** A repeat with the same key succeeds and drops nothing, whatever has the name by then. */
+    public void drop(@Nullable String key) {
+        String hash = KeySearch.hashOrMint("drop", key, storage.platform());
+        TableState state = table.head().current();
+        String dropped = state.tableOfKey(hash);
+        if (dropped == null) {
+            String id = state.requireTable(name()).id();
+            if (!pin.allows(id)) {
+                pin.require(id);
+            }
+            dropped = Objects.requireNonNull(
+                    router.ask(new Request.Drop(hash, id)).tableId());
+        }
+        if (!pin.allows(dropped)) {
+            throw LedgerlineException.badRequest(
+                    "This Idempotency-Key dropped an earlier table of this name. Nothing was written. Give each write a key of its own.");
+        }
+        pin.require(dropped);
     }
 
     /**
@@ -202,25 +203,19 @@ public final class Table {
      * Checks every sum of the newest version, and compares its files with a replay of the log alone. Writes nothing.
      */
     public VerifyReport verify() {
-        return verification.run();
+        table.current();
+        VerifyReport report = shared.verify();
+        // The pass is shared, and reads whichever table has the name.
+        table.current();
+        return report;
     }
 
     public Merges merges() {
-        return merges;
+        return shared.merges(table);
     }
 
     public Vacuum vacuum() {
-        return vacuum;
-    }
-
-    /**
-     * A task for a worker. Merges come first, since someone is waiting for them.
-     *
-     * @param pause how long another coordinator is left alone after it had none
-     */
-    Optional<Lease> lease(Duration pause) {
-        Supplier<Optional<Lease>> take = () -> merges.lease().or(compactionLeases::take);
-        return table.head().leads(table.head().peek()) ? take.get() : leaseGate.ask(pause, take);
+        return new Vacuum(table, shared.dataFiles(), router, recovery);
     }
 
     TableLog log() {
@@ -231,12 +226,8 @@ public final class Table {
         return router;
     }
 
-    Feed feed() {
-        return feed;
-    }
-
     Chores chores() {
-        return chores;
+        return shared.chores();
     }
 
     private <T> T atVersion(At at, BiFunction<TableState, TableState, T> work) {

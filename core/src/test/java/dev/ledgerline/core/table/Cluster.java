@@ -17,7 +17,6 @@ import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,8 +112,6 @@ final class Cluster implements AutoCloseable {
         Duration lastPatience = Duration.ZERO;
         boolean hearsPings = true;
         boolean isMendedJustInTime;
-        boolean meetsEarlierRelease;
-        int unreadableRequests;
 
         private final String address;
 
@@ -195,10 +192,7 @@ final class Cluster implements AutoCloseable {
 
         @Override
         public byte[] call(String peer, String table, byte[] request) {
-            if (meetsEarlierRelease && new String(request, StandardCharsets.ISO_8859_1).contains("findings")) {
-                unreadableRequests++;
-                throw new UnreadableRequestException("The body is not a message of this release.");
-            }
+
             return link.carry(() -> at(peer).receive(table, request));
         }
 

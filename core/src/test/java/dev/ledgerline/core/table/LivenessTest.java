@@ -151,24 +151,6 @@ class LivenessTest {
         }
     }
 
-    @Test
-    void aSequencerOfAnEarlierReleaseGetsCommitsWithoutFindings() {
-        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
-            Cluster.Node earlier = cluster.start("earlier");
-            Cluster.Node follower = cluster.start("follower");
-            earlier.append(6);
-            follower.meetsEarlierRelease = true;
-            follower.assertCurrent();
-            while (follower.ledger.warmDue()) {
-                follower.version();
-            }
-
-            follower.append(3);
-            assertThat(follower.unreadableRequests).isOne();
-            assertThat(follower.table().describe(At.newest()).sequencer()).isEqualTo("earlier");
-        }
-    }
-
     private static void witness(Cluster cluster) {
         Cluster.Node third = cluster.start("third");
         third.version();

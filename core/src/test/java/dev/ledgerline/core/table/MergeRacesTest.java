@@ -2,11 +2,9 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeRequest;
-import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.ArrayList;
@@ -108,8 +106,7 @@ class MergeRacesTest {
     void lookUpsForAResultThatTheStoreThenLostAreNotUsedForItsReplacement() {
         sequencer.append(1);
         sequencer.store.failAt(Kind.SYNC.of("result-0"));
-        assertThatThrownBy(() -> sequencer.handIn(merge, 0, Edit.remove("file-2")))
-                .isInstanceOf(StoreException.class);
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.handIn(merge, 0, Edit.remove("file-2")));
         other.link = delivery -> {
             cluster.store.dropUnsynced();
             sequencer.handIn(merge, 0, RESULT);

@@ -9,7 +9,6 @@ import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.table.PeerUnreachableException;
 import dev.ledgerline.core.table.Peers;
-import dev.ledgerline.core.table.UnreadableRequestException;
 import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.security.Tokens;
 import java.io.EOFException;
@@ -198,8 +197,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
             case 401, 403 ->
                 LedgerlineException.busy(story + " All coordinators must accept each other's first admin token.");
             case 413 -> LedgerlineException.tooLarge(story);
-            case 400 -> new UnreadableRequestException(story);
-            case 503 -> LedgerlineException.busy(story);
+            case 400, 503 -> LedgerlineException.busy(story);
             default -> new LedgerlineException(ErrorCode.OUTCOME_UNKNOWN, story);
         };
     }

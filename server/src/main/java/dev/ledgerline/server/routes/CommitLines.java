@@ -22,7 +22,7 @@ final class CommitLines implements Listing.Source {
     private static final int CELLS_PER_STEP = 16_384;
 
     private final Table table;
-    private final String tableId;
+
     private final long lastVersion;
     private final boolean framed;
     private final JsonBuffer out = new JsonBuffer(4 << 10);
@@ -35,9 +35,9 @@ final class CommitLines implements Listing.Source {
 
     private record Unsent(Run run, boolean adds, ActionWriter writer, int rowsPerStep) {}
 
-    private CommitLines(Table table, String tableId, long afterVersion, long lastVersion, boolean framed) {
+    private CommitLines(Table table, long afterVersion, long lastVersion, boolean framed) {
         this.table = table;
-        this.tableId = tableId;
+
         this.version = afterVersion;
         this.lastVersion = lastVersion;
         this.framed = framed;
@@ -45,14 +45,14 @@ final class CommitLines implements Listing.Source {
 
     static CommitLines actionsOf(Table table, long version) {
         CommitView commit = table.commitAt(version);
-        CommitLines lines = new CommitLines(table, commit.tableId(), version, version, false);
+        CommitLines lines = new CommitLines(table, version, version, false);
         lines.begin(commit);
         return lines;
     }
 
     /** Puts a commit line before each version's actions, and an end line after the last. */
-    static CommitLines feed(Table table, String tableId, long afterVersion, long lastVersion) {
-        return new CommitLines(table, tableId, afterVersion, lastVersion, true);
+    static CommitLines feed(Table table, long afterVersion, long lastVersion) {
+        return new CommitLines(table, afterVersion, lastVersion, true);
     }
 
     @Override
@@ -80,7 +80,7 @@ final class CommitLines implements Listing.Source {
     }
 
     private void begin(CommitView commit) {
-        Tables.requireSame(table, tableId, commit.tableId());
+
         frame("commit", commit.info());
         ActionWriter writer = new ActionWriter(commit.definition());
         int rowsPerStep =

@@ -2,7 +2,6 @@ package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
@@ -13,7 +12,6 @@ import dev.ledgerline.server.http.Route;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What was committed: one version's actions, a list of versions, or a feed of them. */
@@ -54,23 +52,18 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
             throw exchange.query().invalid("to", "at least 'from'");
         }
         Duration wait = Duration.ofSeconds(exchange.query().numberOr(0, "wait", 0, MAX_WAIT_SECONDS));
-        exchange.runIn(lanes.reads(), () -> sendChanges(exchange, null, from, to, wait));
+        exchange.runIn(lanes.reads(), () -> sendChanges(exchange, tables.open(exchange), from, to, wait));
     }
 
-    private void sendChanges(
-            Exchange exchange, @Nullable String idBeforeWait, long from, @Nullable Long to, Duration wait) {
-        Table table = tables.open(exchange);
-        TableInfo info = table.describe(At.newest());
-        Tables.requireSame(table, Objects.requireNonNullElse(idBeforeWait, info.id()), info.id());
-        long newest = info.version();
+    private void sendChanges(Exchange exchange, Table table, long from, @Nullable Long to, Duration wait) {
+        long newest = table.describe(At.newest()).version();
         long awaited = to == null ? from + 1 : to;
         if (newest < awaited && from <= newest && !wait.isZero()) {
             watch.await(
                     table,
                     awaited,
                     wait,
-                    () -> exchange.runIn(
-                            lanes.reads(), () -> sendChanges(exchange, info.id(), from, to, Duration.ZERO)));
+                    () -> exchange.runIn(lanes.reads(), () -> sendChanges(exchange, table, from, to, Duration.ZERO)));
             return;
         }
         long last = to == null ? Math.max(from, newest) : to;
@@ -78,8 +71,6 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
             throw LedgerlineException.notFound("There is no version " + last + ": the newest is " + newest + ".");
         }
         ListingReply.send(
-                exchange,
-                MediaTypes.JSON_LINES,
-                reader -> reader.accept(CommitLines.feed(table, info.id(), from, last)));
+                exchange, MediaTypes.JSON_LINES, reader -> reader.accept(CommitLines.feed(table, from, last)));
     }
 }

@@ -1,6 +1,7 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.Field;
@@ -38,7 +39,8 @@ record TableRoutes(Tables tables, Admission lanes) {
 
     private void create(Exchange exchange) {
         exchange.runWithJson(lanes.commits(), TableDefinition.class, definition -> {
-            Tables.identified(exchange, tables.ledger().create(exchange.table(), definition));
+            Tables.identified(
+                    exchange, tables.ledger().create(exchange.table(), definition, CommitRoutes.keyOf(exchange)));
             Tables.sendVersion(exchange, 201, 0);
         });
     }
@@ -46,7 +48,8 @@ record TableRoutes(Tables tables, Admission lanes) {
     private void alter(Exchange exchange) {
         exchange.runWithJson(lanes.commits(), TableChange.class, change -> {
             change.addColumns().forEach(TableRoutes::requireNullable);
-            Tables.sendVersion(exchange, 200, tables.open(exchange).alter(change));
+            CommitOptions options = CommitOptions.NONE.withIdempotencyKey(CommitRoutes.keyOf(exchange));
+            Tables.sendVersion(exchange, 200, tables.open(exchange).alter(change, options));
         });
     }
 
@@ -60,7 +63,7 @@ record TableRoutes(Tables tables, Admission lanes) {
 
     private void drop(Exchange exchange) {
         exchange.runIn(lanes.heavy(), () -> {
-            tables.open(exchange).drop();
+            tables.open(exchange).drop(CommitRoutes.keyOf(exchange));
             exchange.sendNoContent();
         });
     }

@@ -1,7 +1,6 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.At;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Exchange;
@@ -9,23 +8,17 @@ import java.util.Map;
 
 /** What every route under /v1/tables/{table} does alike. */
 record Tables(Ledger ledger) {
-    /** Opens the request's table, which may block. */
+    private static final String ID = "Ledgerline-Table-Id";
+
+    /** Opens the request's table, which may block. A request that names an id never reaches another table. */
     Table open(Exchange exchange) {
-        return identified(exchange, ledger.table(exchange.table()));
+        return identified(exchange, ledger.table(exchange.table(), exchange.header(ID)));
     }
 
     /** Lets clients tell a table that was dropped and created again from one whose versions went backwards. */
     static Table identified(Exchange exchange, Table table) {
-        exchange.setHeaderLater("Ledgerline-Table-Id", table::id);
+        exchange.setHeaderLater(ID, table::id);
         return table;
-    }
-
-    /** A {@link Table} stands for a name, so a long request could run on into a later table of that name. */
-    static void requireSame(Table table, String idAtStart, String idNow) {
-        if (!idNow.equals(idAtStart)) {
-            throw LedgerlineException.notFound("The table " + table.name()
-                    + " was dropped while it was being read. Another table has its name now.");
-        }
     }
 
     static At at(Exchange exchange) {

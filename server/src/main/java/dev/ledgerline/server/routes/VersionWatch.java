@@ -27,12 +27,12 @@ public final class VersionWatch {
 
     /** To be called often, by one thread, which it may block. */
     public void poll() {
-        Map<Table, Long> newest = new HashMap<>();
+        Map<String, Long> newestById = new HashMap<>();
         for (var each = waiters.iterator(); each.hasNext(); ) {
             Waiter waiter = each.next();
             if (stopped
                     || System.nanoTime() - waiter.deadlineNanos > 0
-                    || newest.computeIfAbsent(waiter.table, VersionWatch::newestOf) >= waiter.version) {
+                    || newestById.computeIfAbsent(waiter.table.id(), id -> newestOf(waiter.table)) >= waiter.version) {
                 each.remove();
                 waiter.wake.run();
             }

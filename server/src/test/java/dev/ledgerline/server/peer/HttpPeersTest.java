@@ -8,7 +8,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sequencing;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.table.PeerUnreachableException;
-import dev.ledgerline.core.table.UnreadableRequestException;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.HttpListener;
@@ -114,7 +113,10 @@ class HttpPeersTest {
         String address = serve(Exchange::sendNoContent, call -> {
             throw LedgerlineException.badRequest("What?");
         });
-        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE)).isInstanceOf(UnreadableRequestException.class);
+        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE))
+                .isInstanceOfSatisfying(
+                        LedgerlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BUSY))
+                .hasMessageContaining("What?");
     }
 
     private static void refuse(Exchange exchange) {

@@ -1,0 +1,37 @@
+package dev.ledgerline.core.sequence;
+
+import dev.ledgerline.api.LedgerlineException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a request with one table, since another can take its name at any moment. That is the table that the request
+ * names, or else the first that it meets. Thread-safe.
+ */
+public final class TablePin {
+    private final String name;
+    private final AtomicReference<@Nullable String> id;
+
+    public TablePin(String name, @Nullable String id) {
+        this.name = name;
+        this.id = new AtomicReference<>(id);
+    }
+
+    /** Null until the request has met a table. */
+    public @Nullable String id() {
+        return id.get();
+    }
+
+    public boolean allows(String tableId) {
+        String pinned = id.get();
+        return pinned == null || pinned.equals(tableId);
+    }
+
+    /** Pins this table, or throws {@code not_found} if another is pinned. */
+    public void require(String tableId) {
+        if (!id.compareAndSet(null, tableId) && !allows(tableId)) {
+            throw LedgerlineException.notFound(
+                    "The table " + name + " with the id " + id.get() + " was dropped. Another table has its name now.");
+        }
+    }
+}

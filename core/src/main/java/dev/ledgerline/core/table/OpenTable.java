@@ -1,0 +1,94 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.api.Lease;
+import dev.ledgerline.api.VerifyReport;
+import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.Store;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** What a process keeps for one table name, across drops. Requests reach it through a {@link Table}. Thread-safe. */
+final class OpenTable {
+    private final TableLog table;
+    private final Planner planner;
+    private final Store dataFiles;
+    private final Recovery recovery;
+    private final Router router;
+    private final Feed feed;
+    private final Scout scout;
+    private final Chores chores;
+    private final CompactionLeases compactionLeases;
+    private final LeaseGate leaseGate;
+    private final SharedJob<VerifyReport> verification;
+
+    OpenTable(Store root, String name, Resources resources, Planner planner, Peers peers, LongSupplier maxTailBytes) {
+        this.table = TableLog.open(root, name, resources);
+        this.planner = planner;
+        this.dataFiles = root.under(name);
+        this.recovery = new Recovery(table);
+        Desk desk = new Desk(table, planner, maxTailBytes);
+        this.router = new Router(table, peers, desk, recovery);
+        this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
+        Warmer warmer = new Warmer(table, planner, router, peers);
+        this.scout = new Scout(table, warmer::isWarm);
+        this.chores = new Chores(table, desk, router, feed, recovery, warmer, peers);
+        this.compactionLeases = new CompactionLeases(table, router);
+        this.leaseGate = new LeaseGate(resources.platform()::nanoTime);
+        this.verification = new SharedJob<>(resources.platform(), () -> Verifier.verify(table));
+    }
+
+    String name() {
+        return table.name();
+    }
+
+    TableLog log() {
+        return table;
+    }
+
+    Store dataFiles() {
+        return dataFiles;
+    }
+
+    Recovery recovery() {
+        return recovery;
+    }
+
+    Router router() {
+        return router;
+    }
+
+    Feed feed() {
+        return feed;
+    }
+
+    Chores chores() {
+        return chores;
+    }
+
+    Commits commits(TableLog pinned) {
+        return new Commits(pinned, planner, scout, router);
+    }
+
+    Merges merges(TableLog pinned) {
+        return new Merges(pinned, planner, scout, router, recovery);
+    }
+
+    VerifyReport verify() {
+        return verification.run();
+    }
+
+    /**
+     * A task for a worker. Merges come first, since someone is waiting for them.
+     *
+     * @param pause how long another coordinator is left alone after it had none
+     */
+    Optional<Lease> lease(Duration pause) {
+        Supplier<Optional<Lease>> take = () -> merges(table).lease().or(compactionLeases::take);
+        return table.head().leads(table.head().peek()) ? take.get() : leaseGate.ask(pause, take);
+    }
+}
