@@ -21,6 +21,14 @@ public final class BlockReader {
             throw new IllegalArgumentException(
                     "Cannot read rows " + from + " to " + to + " of a block of " + stream + " as " + into.kind());
         }
+        if (part.derives(stream)) {
+            LongVector marks = new SuspectBlocks(part, this).marks(block);
+            into.clear();
+            for (int row = from; row < to; row++) {
+                into.copy(row - from, marks, row);
+            }
+            return;
+        }
         ByteSource in = part.openBlock(stream, block, sections);
         if (in == null) {
             into.clear();
@@ -31,6 +39,17 @@ public final class BlockReader {
             decoder.read(in, part.blockRows(block), from, to, into);
         } catch (MalformedException e) {
             throw part.object.corrupt(e);
+        }
+    }
+
+    /** Reads a block of {@code numRecords}, in which a count that another statistic contradicts is missing. */
+    public void readRecordCounts(Part part, int block, LongVector into) {
+        read(part, StreamId.NUM_RECORDS, block, into);
+        if (part.footer.mayHaveSuspects()) {
+            int first = part.blockFirstRow(block);
+            new SuspectBlocks(part, this)
+                    .recordCounts().selectRange(first, (long) first + part.blockRows(block)).stream()
+                            .forEach(row -> into.setMissing(row - first));
         }
     }
 
@@ -68,7 +87,7 @@ public final class BlockReader {
             if (staged != null && staged.copy(slice, rows, targetRows, into)) {
                 continue;
             }
-            for (StreamId stream : slice.part().streams()) {
+            for (StreamId stream : slice.part().committedStreams()) {
                 Vector vector = into.vector(stream);
                 vector.extendTo(into.rows());
                 copy(slice, stream, rows, targetRows, vector);

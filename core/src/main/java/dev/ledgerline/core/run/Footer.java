@@ -19,6 +19,7 @@ final class Footer implements Retained {
     /** Each zone's first row, and then the number of rows. */
     private final int[] zoneStarts;
 
+    private final int version;
     private final KeyZones keys;
     private final int[] streamCodes;
     private final Extents sections;
@@ -41,11 +42,30 @@ final class Footer implements Retained {
     }
 
     Footer(int[] zoneStarts, KeyZones keys, int[] streamCodes, Extents sections, int leadingSections) {
+        this(Layout.VERSION, zoneStarts, keys, streamCodes, sections, leadingSections);
+    }
+
+    private Footer(
+            int version, int[] zoneStarts, KeyZones keys, int[] streamCodes, Extents sections, int leadingSections) {
+        this.version = version;
         this.zoneStarts = zoneStarts;
         this.keys = keys;
         this.streamCodes = streamCodes;
         this.sections = sections;
         this.leadingSections = leadingSections;
+    }
+
+    int version() {
+        return version;
+    }
+
+    /** Whether the writer marked suspect rows. If not, any row may be one. */
+    boolean hasMarks() {
+        return version > 1;
+    }
+
+    boolean mayHaveSuspects() {
+        return !hasMarks() || sectionOf(StreamId.SUSPECTS) >= 0;
     }
 
     int rows() {
@@ -103,7 +123,7 @@ final class Footer implements Retained {
         sections.writeTo(leadingSections + streamCodes.length, out);
     }
 
-    static Footer readFrom(ByteSource in, boolean isManifest) {
+    static Footer readFrom(ByteSource in, int version, boolean isManifest) {
         int[] zoneStarts = readAscending(in, Layout.MAX_PARTS + 1, isManifest ? Layout.PART_ROWS : Layout.BLOCK_ROWS);
         int zones = zoneStarts.length - 1;
         check(zones > 0 && zoneStarts[0] == 0, "there are no rows");
@@ -115,7 +135,8 @@ final class Footer implements Retained {
             check(StreamId.isCode(code), "a stream is of an unknown sort");
         }
         int leading = isManifest ? zones : PartSections.leading(keyZones);
-        return new Footer(zoneStarts, keys, streamCodes, Extents.readFrom(in, leading + streamCodes.length), leading);
+        return new Footer(
+                version, zoneStarts, keys, streamCodes, Extents.readFrom(in, leading + streamCodes.length), leading);
     }
 
     private static void writeAscending(int[] numbers, ByteSink out) {

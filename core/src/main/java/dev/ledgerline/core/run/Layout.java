@@ -6,7 +6,9 @@ import java.util.zip.CRC32C;
 
 /** The constants of the stored format, and its checksum. */
 final class Layout {
-    static final int VERSION = 1;
+    /** From 2 on, parts and manifests have {@link StreamId#SUSPECTS} wherever a row is suspect. */
+    static final int VERSION = 2;
+
     /** "LLRN" as it lies in an object. */
     static final int MAGIC = 0x4E524C4C;
 

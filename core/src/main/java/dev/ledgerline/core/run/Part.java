@@ -62,6 +62,18 @@ public final class Part {
         return footer.streams();
     }
 
+    /** The same, less the one that the writer derived. */
+    List<StreamId> committedStreams() {
+        return streams().stream()
+                .filter(stream -> !stream.equals(StreamId.SUSPECTS))
+                .toList();
+    }
+
+    /** Whether the part's format lacks the stream, so that a reader works it out from the others. */
+    boolean derives(StreamId stream) {
+        return !footer.hasMarks() && stream.equals(StreamId.SUSPECTS);
+    }
+
     /** A stream's bounds in each block. */
     public Bounds bounds(StreamId stream) {
         int section = footer.sectionOf(stream);

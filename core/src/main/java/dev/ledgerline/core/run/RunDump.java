@@ -51,7 +51,7 @@ public final class RunDump {
         RunRef ref = new RunRef(id, footer.rows(), isManifest ? footer.zones() : 1, size, size - length, length, null);
         Run alone = new Run(ref, any -> object);
         lines.accept((isManifest ? "manifest" : "part " + part) + " of run " + id + ": " + footer.rows() + " rows, "
-                + size + " bytes, format " + Layout.VERSION);
+                + size + " bytes, format " + footer.version());
         if (isManifest) {
             manifest(alone);
         } else {

@@ -102,7 +102,7 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
                 distrust();
                 throw corrupt("it holds the bytes of " + Layout.objectName(identity.run(), identity.part()));
             }
-            return Footer.readFrom(in, part == Layout.MANIFEST);
+            return Footer.readFrom(in, identity.version(), part == Layout.MANIFEST);
         } catch (MalformedException e) {
             throw corrupt(e);
         }

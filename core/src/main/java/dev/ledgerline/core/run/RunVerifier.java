@@ -64,6 +64,9 @@ final class RunVerifier {
             for (StreamId stream : part.streams()) {
                 verifyStream(part, index, stream);
             }
+            for (int block = 0; block < part.blockCount() && part.footer.hasMarks(); block++) {
+                verifyMarks(part, block);
+            }
             if (run.hasManifest()) {
                 boolean isListed = run.manifest()
                                 .keys()
@@ -114,6 +117,16 @@ final class RunVerifier {
             partBounds
                     .computeIfAbsent(stream, absent -> Bounds.empty(stream.kind(), run.partCount()))
                     .cover(index, stated, 0, part.blockCount());
+        }
+    }
+
+    private void verifyMarks(Part part, int block) {
+        LongVector actual = new SuspectBlocks(part, blocks).marks(block);
+        Vector stated = vectors[Kind.LONG.code()];
+        blocks.read(part, StreamId.SUSPECTS, block, stated);
+        for (int row = 0; row < actual.size; row++) {
+            boolean isMarked = !actual.present[row] || (stated.isPresent(row) && stated.compare(row, actual, row) == 0);
+            require(isMarked, part.object, "a row with contradictory statistics is not marked");
         }
     }
 

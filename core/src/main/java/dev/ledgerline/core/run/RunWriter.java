@@ -3,6 +3,7 @@ package dev.ledgerline.core.run;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,12 @@ public final class RunWriter implements AutoCloseable {
     private @Nullable Reservation memory;
     private long appendedRows;
 
+    // The marks of the last batch, and where a further slice of it would start.
+    private final LongVector suspects = new LongVector();
+    private @Nullable RowBatch markedBatch;
+    private int markedRows;
+    private int nextSlice;
+
     RunWriter(RunOutput output, MemoryBudget budget, Use use) {
         this.output = output;
         this.budget = budget;
@@ -46,6 +53,7 @@ public final class RunWriter implements AutoCloseable {
         if (memory == null && appendedRows > UNRESERVED_ROWS) {
             memory = budget.reserve(use, "writing a run", Math.min(WORKING_BYTES, budget.shareBytes(use) / 8));
         }
+        markSuspects(rows, from, to);
         int next = from;
         while (next < to) {
             PartWriter current = partWithRoom();
@@ -75,6 +83,17 @@ public final class RunWriter implements AutoCloseable {
                 memory.close();
             }
         }
+    }
+
+    /** Marks a whole batch at its first slice, since rows are compared fastest as they lie. */
+    private void markSuspects(RowBatch rows, int from, int to) {
+        if (from == 0 || from != nextSlice || rows != markedBatch || rows.rows() != markedRows) {
+            suspects.clear();
+            Contradictions.in(rows).markSuspects(suspects);
+        }
+        markedRows = rows.rows();
+        markedBatch = to < markedRows ? rows : null;
+        nextSlice = to;
     }
 
     private PartWriter partWithRoom() {
@@ -111,15 +130,18 @@ public final class RunWriter implements AutoCloseable {
         return next;
     }
 
-    private static void appendStreams(PartWriter part, int firstRow, RowBatch rows, int @Nullable [] order, int from) {
+    private void appendStreams(PartWriter part, int firstRow, RowBatch rows, int @Nullable [] order, int from) {
         part.addBlocksUpTo(firstRow);
         int firstBlock = part.blockCount();
         part.addBlocksUpTo(part.entries().rows());
-        for (StreamId stream : rows.streams()) {
-            Vector values = rows.vector(stream);
+        BiConsumer<StreamId, Vector> write = (stream, values) -> {
             for (int block = firstBlock; block < part.blockCount(); block++) {
                 part.writeBlock(stream, block, values, order, from + part.blockStart(block) - firstRow);
             }
+        };
+        rows.streams().forEach(stream -> write.accept(stream, rows.vector(stream)));
+        if (suspects.size() > 0) {
+            write.accept(StreamId.SUSPECTS, suspects);
         }
     }
 }

@@ -35,7 +35,7 @@ final class StagedBlock {
     StagedBlock(Part part, int block, int rowsPerRead, CacheFile file) {
         this.part = part;
         this.block = block;
-        this.streams = part.streams();
+        this.streams = part.committedStreams();
         this.groupRows = Math.max(rowsPerRead, Layout.groups(part.blockRows(block), MOST_GROUPS));
         this.groups = Layout.groups(part.blockRows(block), groupRows);
         this.file = file;

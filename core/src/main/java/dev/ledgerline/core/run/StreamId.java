@@ -11,6 +11,9 @@ public record StreamId(Role role, int column, Kind kind) {
     public static final int MAX_COLUMNS = 1 << 16;
     public static final StreamId NUM_RECORDS = new StreamId(Role.NUM_RECORDS, 0, Kind.LONG);
 
+    /** Marks the rows that may hold {@link Contradictions}. A run's writer derives it from the other streams. */
+    static final StreamId SUSPECTS = new StreamId(Role.SUSPECT, 0, Kind.LONG);
+
     private static final Role[] ROLES = Role.values();
     private static final Kind[] KINDS = Kind.values();
 
@@ -20,7 +23,12 @@ public record StreamId(Role role, int column, Kind kind) {
         PARTITION,
         MIN,
         MAX,
-        NULL_COUNT
+        NULL_COUNT,
+        SUSPECT;
+
+        boolean isOfLeaf() {
+            return this == MIN || this == MAX || this == NULL_COUNT;
+        }
     }
 
     public StreamId {

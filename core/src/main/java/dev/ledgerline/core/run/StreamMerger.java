@@ -70,6 +70,9 @@ final class StreamMerger {
             for (int code : slice.part().footer.streamCodes()) {
                 codes.set(code);
             }
+            if (slice.part().derives(StreamId.SUSPECTS)) {
+                codes.set(StreamId.SUSPECTS.code());
+            }
         }
         return codes;
     }
@@ -85,7 +88,8 @@ final class StreamMerger {
             BlockSlice original = originals.get(block);
             if (original == null) {
                 part.writeBlock(stream, block, values, null, part.blockStart(block));
-            } else if (original.size() == original.part().blockRows(original.block())) {
+            } else if (original.size() == original.part().blockRows(original.block())
+                    && !original.part().derives(stream)) {
                 part.copyBlock(stream, block, original, copier);
             } else {
                 Vector decoded = reader.decode(original, stream);

@@ -9,7 +9,7 @@ import org.roaringbitmap.RoaringBitmap;
 interface Probe {
     Probe NOTHING = new AnyOf(List.of());
 
-    /** No more rows than this can pass. May read an index's upper pages. */
+    /** About the most rows that can pass, which orders the probes. May read an index's upper pages. */
     long mostRows();
 
     /** The candidates that pass. The result may be {@code candidates} itself, which is left unchanged. */

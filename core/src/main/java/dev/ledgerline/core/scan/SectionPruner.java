@@ -51,7 +51,8 @@ final class SectionPruner {
         } else if (rule instanceof Rule.AnyOf any) {
             return probeAny(any.rules());
         }
-        return TermProbe.of(Objects.requireNonNull(terms.get(rule)), this);
+        PlanTerm term = Objects.requireNonNull(terms.get(rule));
+        return ContradictionProbe.around(TermProbe.of(term, this), section.run(), term.filter.streams());
     }
 
     private Probe probeAll(List<Rule> rules) {

@@ -118,7 +118,8 @@ class RunDamageTest {
         for (Runnable read : List.<Runnable>of(small::verify, () -> RunRef.readFrom(ByteBuffer.wrap(newerRef)))) {
             LedgerlineException refusal = assertThrows(LedgerlineException.class, read::run);
             assertEquals(ErrorCode.INTERNAL, refusal.code());
-            assertTrue(refusal.detail().contains("format 2") && refusal.detail().contains("Upgrade"));
+            assertTrue(refusal.detail().contains("format " + (Layout.VERSION + 1))
+                    && refusal.detail().contains("Upgrade"));
         }
     }
 

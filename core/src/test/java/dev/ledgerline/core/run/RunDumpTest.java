@@ -49,12 +49,12 @@ class RunDumpTest {
 
         assertLinesMatch(
                 List.of(
-                        "manifest of run " + id + ": 100 rows, \\d+ bytes, format 1",
+                        "manifest of run " + id + ": 100 rows, \\d+ bytes, format 2",
                         "  paths: 'f100' to 'f199'",
                         "  part 0: 64 rows, \\d+ bytes, from 'f100'",
                         "  part 1: 36 rows, \\d+ bytes, from 'f164'",
                         "  num_records[0]:long: 100 to 199",
-                        "part 1 of run " + id + ": 36 rows, \\d+ bytes, format 1",
+                        "part 1 of run " + id + ": 36 rows, \\d+ bytes, format 2",
                         ">> 3 >>",
                         "  row 0: 'f164' .*=164",
                         "  rows not shown: 35"),

@@ -76,7 +76,9 @@ class RunRoundTripTest {
     }
 
     private static void assertBounds(List<Row> rows, Run run) {
-        for (StreamId stream : run.streams()) {
+        for (StreamId stream : run.streams().stream()
+                .filter(each -> !each.equals(StreamId.SUSPECTS))
+                .toList()) {
             for (int index = 0; index < run.partCount(); index++) {
                 Part part = run.part(index);
                 assertZone(rows, run.partFirstRow(index), run.partRows(index), stream, run.bounds(stream), index);

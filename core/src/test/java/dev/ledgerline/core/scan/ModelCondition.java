@@ -154,7 +154,7 @@ record ModelCondition(String sql, Function<Map<String, Object>, Boolean> onRow, 
         };
     }
 
-    private static int compareMaximum(Object maximum, Object literal) {
+    static int compareMaximum(Object maximum, Object literal) {
         if (maximum == null || covers(maximum, literal)) {
             return 1;
         }

@@ -58,6 +58,57 @@ record ModelFile(
         return file;
     }
 
+    /** The same file with one statistic drawn at random, which may or may not contradict the others. */
+    ModelFile garbled(Random random) {
+        ModelColumn column = ModelCondition.pick(
+                ModelColumn.ALL.stream().filter(each -> !each.partition()).toList(), random);
+        ModelFile file = copy(List.of(), random.nextInt(6) == 0 ? Integer.valueOf(random.nextInt(2)) : records);
+        switch (random.nextInt(3)) {
+            case 0 -> file.minimums.put(column.name(), ModelCondition.pick(column.values(), random));
+            case 1 -> file.maximums.put(column.name(), ModelCondition.pick(column.values(), random));
+            default -> file.nullCounts.put(column.name(), random.nextInt(5));
+        }
+        return file;
+    }
+
+    /** The same file without the statistics that take part in a contradiction. */
+    ModelFile trusted() {
+        ModelFile file = copy(rows, records);
+        List<String> valueless = new ArrayList<>();
+        boolean wrongRecords = false;
+        for (ModelColumn column : ModelColumn.ALL) {
+            String name = column.name();
+            Object minimum = minimums.get(name);
+            int nulls = (Integer) nullCounts.getOrDefault(name, 0);
+            if (records != null && nulls >= records) {
+                valueless.add(name);
+                wrongRecords |= nulls > records || minimum != null || maximums.containsKey(name);
+            }
+            boolean isNaN = minimum instanceof Number number && Double.isNaN(number.doubleValue());
+            if (valueless.contains(name)
+                    || isNaN
+                    || (minimum != null && ModelCondition.compareMaximum(maximums.get(name), minimum) < 0)) {
+                file.minimums.remove(name);
+                file.maximums.remove(name);
+            }
+        }
+        if (wrongRecords) {
+            valueless.forEach(file.nullCounts::remove);
+        }
+        return wrongRecords ? file.copy(rows, null) : file;
+    }
+
+    private ModelFile copy(List<Map<String, Object>> knownRows, Integer count) {
+        return new ModelFile(
+                path,
+                knownRows,
+                partition,
+                count,
+                new HashMap<>(minimums),
+                new HashMap<>(maximums),
+                new HashMap<>(nullCounts));
+    }
+
     private void gather(String column, double oddity, Random random) {
         List<Object> values = rows.stream()
                 .map(row -> row.get(column))

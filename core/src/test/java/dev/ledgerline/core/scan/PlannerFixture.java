@@ -7,10 +7,14 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.condition.Rule;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunMerger;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.scan.index.Indexer;
 import dev.ledgerline.core.scan.index.Section;
@@ -74,6 +78,13 @@ final class PlannerFixture implements AutoCloseable {
 
     void add(Stream<String> actions) {
         files.add(MaskedRun.whole(write(actions)));
+    }
+
+    /** Merges all runs into one. */
+    void compact() {
+        RunRef merged = RunMerger.merge(files, runs, 1, 0, Duplicates.REFUSE, Use.MAINTENANCE, Cores.Priority.BULK);
+        files.clear();
+        files.add(MaskedRun.whole(runs.open(merged)));
     }
 
     Condition where(String sql) {

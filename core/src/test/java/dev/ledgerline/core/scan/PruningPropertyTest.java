@@ -26,6 +26,7 @@ class PruningPropertyTest {
                     .toArray(String[]::new));
 
     private final List<ModelFile> live = new ArrayList<>();
+    private double garbling;
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2})
@@ -64,6 +65,25 @@ class PruningPropertyTest {
         }
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {6, 7})
+    void contradictedStatisticsCountAsMissingInEveryKindOfRun(long seed) {
+        Random random = new Random(seed);
+        try (PlannerFixture fixture = new PlannerFixture(TABLE)) {
+            garbling = 0.5;
+            for (int run = 0; run < 60; run++) {
+                addRun(fixture, 1 + random.nextInt(5), random.nextDouble(), 0.1, 0.1, 0.2, random);
+            }
+            garbling = 0.002;
+            addRun(fixture, 13_000, random.nextDouble(), 0.4, 0.02, 0.001, random);
+            checkRandomConditions(fixture, 100, random);
+            fixture.compact();
+            checkRandomConditions(fixture, 100, random);
+            fixture.awaitIndexes();
+            checkRandomConditions(fixture, 50, random);
+        }
+    }
+
     /** @param drift how far through the values the files move, from the run's first path to its last */
     private void addRun(
             PlannerFixture fixture, int size, double place, double drift, double spread, double oddity, Random random) {
@@ -71,11 +91,12 @@ class PruningPropertyTest {
         RoaringBitmap dead = new RoaringBitmap();
         for (int row = 0; row < size; row++) {
             String path = "%03d/%05d".formatted(fixture.files.size(), row);
-            files.add(ModelFile.random(path, place + drift * row / size, spread, oddity, random));
+            ModelFile file = ModelFile.random(path, place + drift * row / size, spread, oddity, random);
+            files.add(garbling > 0 && random.nextDouble() < garbling ? file.garbled(random) : file);
             if (random.nextInt(10) == 0) {
                 dead.add(row);
             } else {
-                live.add(files.get(row));
+                live.add(files.get(row).trusted());
             }
         }
         fixture.files.add(new MaskedRun(fixture.write(files.stream().map(ModelFile::action)), RowMask.of(dead)));

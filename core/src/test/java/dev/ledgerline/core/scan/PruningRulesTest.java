@@ -58,6 +58,19 @@ class PruningRulesTest {
             string    | "b"              | "c"              | x LIKE '%z'                     | true
             string    | "ab"             | "ab"             | x LIKE 'a'                      | false
             string    | "a\\\\'b"        | "a\\\\'b"        | x IN ('a\\''b', 'case;')        | true
+            long      | 9                | 1                | x = 5 AND x = 50                | true
+            long      | 1001             | 1000             | x = 5                           | true
+            decimal(38,0) | 9            | 1                | x = 5                           | true
+            boolean   | true             | false            | x AND NOT x                     | true
+            string    | "b"              | "a"              | x LIKE 'z%'                     | true
+            double    | "NaN"            | 9                | x = 50                          | true
+            double    | "NaN"            | "NaN"            | x = 5                           | true
+            float     | "NaN"            | null             | x = 5                           | true
+            double    | 0.0              | -0.0             | x = 5                           | false
+            timestamp | "2026-12-01T00:00:00.0005Z" | "2026-12-01T00:00:00Z" | x > '2027-01-01' | false
+            timestamp | "2026-12-01T00:00:00.001Z"  | "2026-12-01T00:00:00Z" | x > '2027-01-01' | true
+            string    | "abcdefghijklmnopqrstuvwxyz0123456" | "abcdefghijklmnopqrstuvwxyz012345" | x = 'z' | false
+            string    | "abcdefghijklmnopqrstuvwxyz012345"  | "abcdefghijklmnopqrstuvwxyz01234"  | x = 'z' | true
             binary    | "ab"             | "ab"             | x = X'6162'                     | true
             """)
     void aFileIsKeptOnlyIfItsBoundsAllowAMatch(
@@ -91,9 +104,9 @@ class PruningRulesTest {
     }
 
     @Test
-    void aColumnThatIsAllNullMatchesNoComparisonWhateverItsBoundsSay() {
+    void aColumnThatIsAllNullMatchesNoComparison() {
         try (PlannerFixture fixture = new PlannerFixture(PlannerFixture.table(List.of(), "x long"))) {
-            fixture.add(Stream.of(file("{\"x\":1}", "{\"x\":2}", "{\"x\":10}")));
+            fixture.add(Stream.of(file("{}", "{}", "{\"x\":10}")));
 
             assertThat(fixture.plan("x = 1 OR x <> 1 OR x IS NOT NULL")).isEmpty();
             assertThat(fixture.plan("x IS NULL")).hasSize(1);

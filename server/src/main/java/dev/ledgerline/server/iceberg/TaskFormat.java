@@ -144,7 +144,7 @@ final class TaskFormat implements PlanFormat {
             int block = part.blockOf(row);
             blockStart = part.blockFirstRow(block);
             blockEnd = blockStart + part.blockRows(block);
-            blocks.read(part, StreamId.NUM_RECORDS, block, recordCounts);
+            blocks.readRecordCounts(part, block, recordCounts);
             for (int column = 0; column < partitionValues.size(); column++) {
                 Vector values = partitionValues.get(column);
                 blocks.read(part, StreamId.partition(column, values.kind()), block, values);

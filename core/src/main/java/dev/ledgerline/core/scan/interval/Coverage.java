@@ -1,9 +1,13 @@
 package dev.ledgerline.core.scan.interval;
 
 import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.core.run.BytesVector;
+import dev.ledgerline.core.run.Contradictions;
+import dev.ledgerline.core.run.LongVector;
+import dev.ledgerline.core.run.Vector;
 
 /** How far past a stored maximum the values may reach, given that writers cut maxima short. */
-enum Coverage {
+enum Coverage implements Contradictions.Reach {
     EXACT,
     /** A timestamp on a whole millisecond covers all of that millisecond. */
     MILLISECOND,
@@ -37,6 +41,18 @@ enum Coverage {
         int micros = Math.floorMod(maximum, MICROS_PER_MILLISECOND);
         long rest = micros == 0 || this == MILLISECOND_OF_ANY ? MICROS_PER_MILLISECOND - 1 - micros : 0;
         return maximum > Long.MAX_VALUE - rest ? Long.MAX_VALUE : maximum + rest;
+    }
+
+    @Override
+    public boolean covers(Vector maximums, Vector minimums, int row) {
+        if (maximums instanceof BytesVector texts) {
+            int bytes = coveringBytes(texts.data(), texts.start(row), texts.length(row));
+            BytesVector lows = (BytesVector) minimums;
+            return bytes >= 0
+                    && lows.length(row) >= bytes
+                    && texts.compare(row, lows.data(), lows.start(row), bytes) == 0;
+        }
+        return maximums instanceof LongVector numbers && widen(numbers.get(row)) >= ((LongVector) minimums).get(row);
     }
 
     /** No lower maximum covers {@code key}. */

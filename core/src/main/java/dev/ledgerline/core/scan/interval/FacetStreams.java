@@ -3,13 +3,16 @@ package dev.ledgerline.core.scan.interval;
 import dev.ledgerline.core.action.ValueCodec;
 import dev.ledgerline.core.condition.Facet;
 import dev.ledgerline.core.condition.Facet.Aspect;
+import dev.ledgerline.core.run.ContradictedRows;
 import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.Part;
+import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StreamId;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The streams that give a facet's intervals. Equal values read the same intervals from a run, whatever the table or
@@ -26,11 +29,13 @@ public final class FacetStreams {
 
     final Coverage coverage;
     final boolean byteKeys;
+    private final Coverage ofMaximum;
+    private final int column;
     private final String name;
 
     /** @param byteKeys true to use byte keys even if the values fit 64 bits */
     FacetStreams(Facet facet, boolean byteKeys) {
-        int column = facet.column();
+        column = facet.column();
         aspect = facet.aspect();
         low = switch (aspect) {
             case VALUES -> StreamId.min(column, kindOf(facet));
@@ -44,7 +49,8 @@ public final class FacetStreams {
             case PARTITION_VALUE, NULL_PARTITION -> StreamId.partition(column, kindOf(facet));
             case NULL_COUNT -> null;
         };
-        coverage = aspect == Aspect.VALUES ? Coverage.ofMaximum(facet.type()) : Coverage.EXACT;
+        ofMaximum = Coverage.ofMaximum(facet.type());
+        coverage = aspect == Aspect.VALUES ? ofMaximum : Coverage.EXACT;
         this.byteKeys = byteKeys || (low != null && (low.kind() == Kind.BYTES || low.kind() == Kind.INT128));
         name = aspect + "-" + column + "-" + (low == null ? "NONE" : low.kind()) + "-" + coverage
                 + (this.byteKeys ? "-B" : "-L");
@@ -62,6 +68,16 @@ public final class FacetStreams {
     /** The streams that hold the intervals' ends. */
     public List<StreamId> bounding() {
         return Stream.of(low, high).filter(Objects::nonNull).distinct().toList();
+    }
+
+    /** False for partition values, which are what they are. */
+    public boolean readsStatistics() {
+        return aspect != Aspect.PARTITION_VALUE && aspect != Aspect.NULL_PARTITION;
+    }
+
+    /** The candidates whose interval is open whatever the streams hold, since that is contradicted. */
+    public RoaringBitmap contradictedAmong(RoaringBitmap candidates, Run run) {
+        return ContradictedRows.among(candidates, run, column, aspect == Aspect.VALUES, ofMaximum);
     }
 
     public boolean hasByteKeys() {
