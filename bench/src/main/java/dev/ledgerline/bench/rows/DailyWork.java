@@ -82,7 +82,7 @@ public final class DailyWork {
     private void register() {
         model.execute("CREATE TABLE " + TABLE + " AS " + shipments.all());
         Path sample = Shipments.save(model, shipments.select("range(1) numbers(n)", ""), "parquet");
-        List<Field> schema = Source.schemaOf(model, sample, TextOptions.DEFAULTS, Map.of());
+        List<Field> schema = Source.schemaOf(model, List.of(sample), TextOptions.DEFAULTS, Map.of());
         client.create(TABLE, TableDefinition.of(schema, List.of("event_date")));
         shipments.write(folder);
         List<String> files = model.list("FROM glob(" + pattern() + ")", row -> row.getString(1));

@@ -44,7 +44,7 @@ public final class Append {
             return AppendReport.repeatedAt(existing.version());
         }
         try (Engine engine = Engine.open()) {
-            TableDefinition definition = existing != null ? existing.definition() : define(engine, files.get(0));
+            TableDefinition definition = existing != null ? existing.definition() : define(engine, files);
             requireAgreement(definition);
             Source source = Source.read(engine, definition, files, options.text());
             List<LocalFile> written =
@@ -100,9 +100,9 @@ public final class Append {
         }
     }
 
-    private TableDefinition define(Engine engine, Path first) {
+    private TableDefinition define(Engine engine, List<Path> files) {
         TableDefinition columns =
-                TableDefinition.of(Source.schemaOf(engine, first, options.text(), options.types()), List.of());
+                TableDefinition.of(Source.schemaOf(engine, files, options.text(), options.types()), List.of());
         return TableDefinition.of(columns.schema(), partitionNames(columns));
     }
 

@@ -18,7 +18,7 @@ final class MergeCommand extends RowsCommand {
             names = "--source",
             required = true,
             paramLabel = "FILE",
-            description = "Parquet, CSV or JSON Lines. Columns that it lacks keep their values.")
+            description = "Parquet, CSV or JSON Lines. Fields that a row leaves out keep their values.")
     private Path source = Path.of("");
 
     @Option(names = "--on", required = true, split = ",", paramLabel = "COLUMN", description = "The key.")

@@ -22,6 +22,12 @@ final class TextFlags {
     @Option(names = "--decimal-comma", description = "Read 1,234 as a little over one, and 1.234 as over a thousand.")
     private boolean decimalComma;
 
+    @Option(names = "--decimal-point", description = "Read 1.234 as a little over one, and 1,234 as over a thousand.")
+    private boolean decimalPoint;
+
+    @Option(names = "--zero-padded", description = "Read 007 and +7 as the number 7, not as codes.")
+    private boolean zeroPadded;
+
     @Option(
             names = "--null",
             paramLabel = "TEXT",
@@ -29,6 +35,6 @@ final class TextFlags {
     private @Nullable String nullText;
 
     TextOptions options() {
-        return new TextOptions(encoding, dateFormat, decimalComma, nullText);
+        return new TextOptions(encoding, dateFormat, decimalComma, nullText, decimalPoint, zeroPadded);
     }
 }

@@ -6,9 +6,9 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
-import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
+import dev.ledgerline.rows.source.GivenFields;
 import dev.ledgerline.rows.source.Source;
 import dev.ledgerline.rows.source.TextOptions;
 import java.nio.file.Path;
@@ -48,19 +48,17 @@ public final class Rewrites {
             throw LedgerlineException.badRequest("Name at least one key column.");
         }
         try (Engine engine = Engine.open()) {
-            Source source = Source.read(engine, definition, List.of(file), text, keys);
+            Source source = Source.readChanges(engine, definition, List.of(file), text, keys);
             List<Field> columns = source.columns().isEmpty() ? keys : source.columns();
-            String checked = Sql.list(
-                    columns, column -> FileWriter.checked(column, definition) + " AS " + Sql.name(column.name()));
-            String rows = engine.keep("SELECT %s, (row_number() OVER ())::INTEGER AS %s FROM (%s)"
-                    .formatted(checked, UpsertRule.ROW_NUMBER, source.select()));
+            String rows = engine.keep("SELECT %s, %s, (row_number() OVER ())::INTEGER AS %s FROM (%s)"
+                    .formatted(Sql.names(columns), GivenFields.MASK, UpsertRule.ROW_NUMBER, source.select()));
             requireDistinct(engine, rows, keys, file);
             Path staged = engine.scratch().newPath();
             engine.execute("COPY " + rows + " TO " + Sql.text(staged.toString()) + " (FORMAT parquet)");
             return driver.run(Work.UPSERT, KeyCondition.of(engine, rows, keys), store -> {
                 String name = Staging.newSourceName();
                 store.putFile(name, staged);
-                return new Work.Upsert(name, names(keys), names(columns));
+                return new Work.Upsert(name, names(keys), names(columns), GivenFields.paths(definition.schema()));
             });
         }
     }

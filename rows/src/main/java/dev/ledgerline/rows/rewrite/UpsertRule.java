@@ -1,10 +1,12 @@
 package dev.ledgerline.rows.rewrite;
 
+import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
+import dev.ledgerline.rows.source.GivenFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -13,7 +15,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Gives rows the values of the source row with their key, and remembers which source rows have found a match. */
+/** Gives rows the fields that the source row with their key gives, and remembers which source rows have found a match. */
 final class UpsertRule implements RowRule {
     /** The column that numbers the rows of a staged source. */
     static final String ROW_NUMBER = "ledgerline$row";
@@ -81,18 +83,40 @@ final class UpsertRule implements RowRule {
     private String updated(Field column) {
         String name = Sql.name(column.name());
         return work.columns().contains(column.name())
-                ? "CASE WHEN given.%1$s IS NULL THEN held.%2$s ELSE given.%2$s END AS %2$s".formatted(ROW_NUMBER, name)
+                ? updated(column, "", "held." + name, "given." + name) + " AS " + name
                 : "held." + name;
+    }
+
+    private String updated(Field field, String parent, String held, String given) {
+        String path = GivenFields.path(parent, field);
+        String value = given;
+        if (field.type() instanceof DataType.Struct struct) {
+            String members = Sql.list(struct.fields(), member -> {
+                String name = Sql.text(member.name());
+                String extract = "struct_extract(%s, %s)";
+                return name + ": "
+                        + updated(member, path, extract.formatted(held, name), extract.formatted(given, name));
+            });
+            value = "CASE WHEN %s IS NOT NULL THEN {%s} END".formatted(given, members);
+        }
+        return "CASE WHEN %s THEN %s ELSE %s END".formatted(isGiven(path), value, held);
     }
 
     private String inserted(Field column) {
         String name = Sql.name(column.name());
-        if (work.columns().contains(column.name())) {
-            return name;
-        }
         String absent = table.partitionBy().contains(column.name())
-                ? Sql.refusal("The source has new keys but lacks the partition column '" + column.name() + "'. Add it.")
+                ? Sql.refusal("A row with a new key lacks the partition column '" + column.name() + "'. Add it.")
                 : "NULL";
-        return Sql.cast(absent, column.type()) + " AS " + name;
+        String value = Sql.cast(absent, column.type());
+        return work.columns().contains(column.name())
+                ? "CASE WHEN %1$s THEN %2$s ELSE %3$s END AS %2$s"
+                        .formatted(isGiven(GivenFields.path("", column)), name, value)
+                : value + " AS " + name;
+    }
+
+    /** A condition that is true if there is a source row and it gives this field. */
+    private String isGiven(String path) {
+        List<String> fields = work.fields();
+        return fields == null ? ROW_NUMBER + " IS NOT NULL" : GivenFields.isGiven(fields.indexOf(path));
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.rows.source.GivenFields;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,13 @@ sealed interface Work {
      *
      * @param source the object that holds the new rows, under the table's folder
      * @param columns those that the source has; a matched row keeps its other values
+     * @param fields the paths that each row's mask of {@link GivenFields} covers, or null if the rows have no mask
      */
-    record Upsert(String source, List<String> keys, List<String> columns) implements Work {}
+    record Upsert(
+            String source,
+            List<String> keys,
+            List<String> columns,
+            @Nullable List<String> fields) implements Work {}
 
     /**
      * Drops the rows that match.

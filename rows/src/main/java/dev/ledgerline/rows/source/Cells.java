@@ -1,8 +1,9 @@
 package dev.ledgerline.rows.source;
 
 /**
- * Receives the values of a text file, row by row; missing ones are left out. A value is a {@link String} of unknown
- * type, a {@link Quoted} or {@link Blank} text, or a {@link java.util.List} or {@link java.util.Map} of values.
+ * Receives the values of a text file, row by row. A value is a {@link String} of unknown type, a {@link Quoted},
+ * {@link JsonNumber} or {@link Blank}, or a {@link java.util.List} or {@link java.util.Map} of values. A field that a
+ * JSON object leaves out is not passed on.
  */
 interface Cells {
     /** A JSON string, which is not taken for a number when a table is created. */
@@ -13,12 +14,20 @@ interface Cells {
         }
     }
 
-    /** The CSV field {@code ""}. */
+    /** A JSON number, whose meaning no option changes. */
+    record JsonNumber(String text) {
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
+    /** A field without text. */
     enum Blank {
-        /** From a writer that quotes only where it must: the empty string, in a column that can hold one. */
+        /** {@code ""} from a CSV writer that quotes only where it must: the empty string, if the column can hold one. */
         EMPTY,
-        /** From a writer that quotes everything, missing values too. */
-        PROBABLY_MISSING;
+        /** A missing value. */
+        NULL;
 
         @Override
         public String toString() {

@@ -41,7 +41,8 @@ final class CsvFile extends TextFile {
     @Override
     void readRows(Cells cells) throws IOException {
         CsvLayout layout = layout();
-        Cells.Blank blank = quotesItsHeader(layout) ? Cells.Blank.PROBABLY_MISSING : Cells.Blank.EMPTY;
+        // A writer that quotes everything quotes missing values too.
+        Cells.Blank blank = quotesItsHeader(layout) ? Cells.Blank.NULL : Cells.Blank.EMPTY;
         line = 1;
         List<@Nullable String> row = new ArrayList<>();
         try (JsonParser parser = open(layout.separator(), true, layout.isPadded())) {
@@ -65,8 +66,8 @@ final class CsvFile extends TextFile {
     }
 
     @Override
-    boolean mayUseDecimalComma() {
-        return layout().separator() != ',';
+    char separator() {
+        return layout().separator();
     }
 
     private CsvLayout layout() {
@@ -161,9 +162,10 @@ final class CsvFile extends TextFile {
             }
             String field = i < row.size() ? row.get(i) : null;
             if (field == null || field.equals(options.nullText())) {
-                continue;
-            }
-            if (column != UNNAMED) {
+                if (column != UNNAMED) {
+                    cells.value(column, Cells.Blank.NULL);
+                }
+            } else if (column != UNNAMED) {
                 cells.value(column, field.isEmpty() ? blank : field);
             } else if (!field.isBlank()) {
                 throw BadValue.of(

@@ -30,14 +30,14 @@ final class JsonFile extends TextFile {
     }
 
     /** The value in a CSV field that belongs to a struct, array or map column. */
-    static @Nullable Object parse(String json) {
+    static Object parse(String json) {
         try (JsonParser parser = FORMAT.createParser(json)) {
             parser.nextToken();
             Object value = value(parser);
             if (parser.nextToken() != null) {
                 throw BadValue.of(json, "is more than one JSON value.");
             }
-            return value;
+            return value == null ? Cells.Blank.NULL : value;
         } catch (IOException e) {
             throw BadValue.of(json, "is not JSON, which a nested column needs.");
         }
@@ -58,8 +58,8 @@ final class JsonFile extends TextFile {
     }
 
     @Override
-    boolean mayUseDecimalComma() {
-        return false;
+    char separator() {
+        return ',';
     }
 
     private static void readRow(JsonParser parser, Cells cells) throws IOException {
@@ -67,9 +67,7 @@ final class JsonFile extends TextFile {
             int column = cells.column(name);
             parser.nextToken();
             Object value = value(parser);
-            if (value != null) {
-                cells.value(column, value);
-            }
+            cells.value(column, value == null ? Cells.Blank.NULL : value);
         }
         cells.endRow();
     }
@@ -78,6 +76,7 @@ final class JsonFile extends TextFile {
         return switch (parser.currentToken()) {
             case VALUE_NULL -> null;
             case VALUE_STRING -> new Cells.Quoted(parser.getText());
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new Cells.JsonNumber(parser.getText());
             case START_ARRAY -> list(parser);
             case START_OBJECT -> object(parser);
             default -> parser.getText();

@@ -2,101 +2,160 @@ package dev.ledgerline.rows.source;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.rows.duck.Types;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
-import java.text.Normalizer;
-import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the numbers of one file. A value is never rounded, except to the nearest float or double. */
+/**
+ * Reads numbers. The text and the options alone give the value, which is never rounded, except to the nearest float or
+ * double. Text that may have meant something else is refused.
+ */
 final class NumberText {
-    static final String COMMA_HINT =
-            "could have a decimal comma or a thousands separator. Pass --decimal-comma, or save it without separators.";
+    static final String SHORTENED = "may have lost digits, as a long number does in a spreadsheet. Write it in full.";
+
+    private static final String TEXT_HINT = " If it is text, it needs a string column, which --type gives a new table.";
 
     /** Past this an exponent cannot give a value of any exact type, and expanding it would take long. */
     private static final int MAX_SCALE = 1_000;
 
-    private static final Pattern COMMA_FRACTION =
-            Pattern.compile("[+-]?(\\d+|\\d{1,3}(\\.\\d{3})+),\\d+([eE][+-]?\\d+)?");
-    private static final Pattern COMMA_GROUPS = Pattern.compile("[+-]?[1-9]\\d{0,2}(,\\d{3})+(\\.\\d+)?");
-    private static final Pattern POINT_GROUPS = Pattern.compile("[+-]?[1-9]\\d{0,2}(\\.\\d{3})+(,\\d+)?");
-    private static final Pattern SPACE_GROUPS =
-            Pattern.compile("[+-]?[1-9]\\d{0,2}([ '’\u00a0\u202f]\\d{3})+([.,]\\d+)?");
+    private static final int DOUBLE_DIGITS = 15;
 
-    private static final Pattern FULL_WIDTH = Pattern.compile("[＋-９]+");
+    /** How R and people write a round number. Spreadsheets write a capital E. */
+    private static final Pattern ROUND_NUMBER = Pattern.compile("-?[1-9]e\\+?\\d\\d?");
 
-    private final boolean decimalComma;
+    private static final Pattern CODE_WITH_E = Pattern.compile("\\d+[eE]\\d+");
 
-    NumberText(boolean decimalComma) {
-        this.decimalComma = decimalComma;
+    private final @Nullable DecimalMark declared;
+    private final boolean zeroPadded;
+
+    NumberText(TextOptions options) {
+        declared = options.decimalComma() ? DecimalMark.COMMA : options.decimalPoint() ? DecimalMark.POINT : null;
+        zeroPadded = options.zeroPadded();
     }
 
-    /** Whether the text is a number only if its comma is a decimal one: {@code 1,5}, but not {@code 1,500}. */
-    static boolean provesDecimalComma(String text) {
-        return text.indexOf(',') >= 0
-                && COMMA_FRACTION.matcher(text).matches()
-                && !COMMA_GROUPS.matcher(text).matches();
-    }
-
-    /** Whether the text is a number with a comma or another mark in it, under some convention. */
-    static boolean isFormatted(String text) {
-        return COMMA_FRACTION.matcher(text).matches()
-                || COMMA_GROUPS.matcher(text).matches();
-    }
-
-    /** The value as the boxed primitive or {@link BigDecimal} that suits {@code type}. */
-    Object parse(String text, DataType type) {
-        String plain = plain(text);
-        if (plain == null) {
-            throw BadValue.of(text, complaint(text));
-        }
-        if (type == Primitive.DOUBLE) {
-            return inRange(Double.parseDouble(plain), plain, type);
-        }
-        if (type == Primitive.FLOAT) {
-            return (float) inRange(Float.parseFloat(plain), plain, type);
-        }
-        try {
-            return exact(new BigDecimal(plain), type);
-        } catch (ArithmeticException | NumberFormatException e) {
-            throw doesNotFit(text, type);
-        }
-    }
-
-    /** The number as Java spells it, or null if the text is not one beyond doubt. */
+    /** The number as Java spells it, or null if the text is none. */
     @Nullable
     String plain(String text) {
-        if (isPlain(text) && !(decimalComma && text.indexOf('.') >= 0)) {
-            return text;
-        }
-        String word = nonFinite(text);
-        if (word != null) {
-            return word;
-        }
-        String digits = FULL_WIDTH.matcher(text).matches()
-                ? Normalizer.normalize(text, Normalizer.Form.NFKC)
-                : text.replace('−', '-');
-        if (SPACE_GROUPS.matcher(digits).matches()) {
-            digits = digits.replaceAll("[^-+.,0-9]", "");
-        }
-        if (decimalComma) {
-            if (digits.indexOf('.') >= 0 && !POINT_GROUPS.matcher(digits).matches()) {
-                return null;
-            }
-            digits = digits.replace(".", "").replace(',', '.');
-        } else if (COMMA_GROUPS.matcher(digits).matches()
-                && !COMMA_FRACTION.matcher(digits).matches()) {
-            digits = digits.replace(",", "");
-        }
-        return isPlain(digits) ? digits : null;
+        return markOf(text).read(text);
     }
 
-    private String complaint(String text) {
-        if (decimalComma) {
-            return "is not a number with a decimal comma, as others in this file are." + TextValues.NULL_HINT;
+    /** Without an option, a lone mark is the decimal one. Of two kinds of mark, it is the last. */
+    private DecimalMark markOf(String text) {
+        if (declared != null) {
+            return declared;
         }
-        return isFormatted(text) ? COMMA_HINT : "is not a number." + TextValues.NULL_HINT;
+        int comma = text.indexOf(',');
+        int point = text.indexOf('.');
+        boolean isComma = comma < 0 ? point != text.lastIndexOf('.') : comma > point && comma == text.lastIndexOf(',');
+        return isComma ? DecimalMark.COMMA : DecimalMark.POINT;
+    }
+
+    /** Whether a number would lose a leading zero, as the postcode 01067 would. */
+    boolean hasLeadingZero(String plain) {
+        int first = plain.charAt(0) == '-' || plain.charAt(0) == '+' ? 1 : 0;
+        return !zeroPadded
+                && plain.length() > first + 1
+                && plain.charAt(first) == '0'
+                && Character.isDigit(plain.charAt(first + 1));
+    }
+
+    /** Among whole numbers, a plus starts a telephone number. */
+    boolean hasPlus(String plain) {
+        return !zeroPadded && plain.charAt(0) == '+';
+    }
+
+    /** Whether the text is more likely a code, as 12E3 is, than a number with an exponent. */
+    static boolean isCodeWithE(String plain) {
+        return CODE_WITH_E.matcher(plain).matches()
+                && !ROUND_NUMBER.matcher(plain).matches();
+    }
+
+    /**
+     * The value of a CSV field or a JSON string, as {@link #typed} gives it.
+     *
+     * @param inUse the file's {@link MarksInUse}
+     */
+    Object parse(String text, DataType type, Set<DecimalMark> inUse) {
+        DecimalMark mark = markOf(text);
+        String plain = mark.read(text);
+        if (plain == null) {
+            String kind = declared == null
+                    ? ""
+                    : declared == DecimalMark.COMMA ? " with a decimal comma" : " with a decimal point";
+            throw BadValue.of(text, "is not a number" + kind + "." + TextValues.NULL_HINT);
+        }
+        boolean isWhole = Types.isWhole(type) || (type instanceof DataType.Decimal decimal && decimal.scale() == 0);
+        if (hasLeadingZero(plain) || (isWhole && hasPlus(plain))) {
+            throw BadValue.of(
+                    text,
+                    "would lose its leading %s as a %s. If it is a number, pass --zero-padded.%s"
+                            .formatted(hasPlus(plain) ? "plus" : "zero", type, TEXT_HINT));
+        }
+        if (declared == null) {
+            requireClearMark(text, mark, isWhole, inUse);
+        }
+        Object value = typed(text, plain, type);
+        if (!Types.isFloating(type) && leavesDigitsOut(plain)) {
+            throw BadValue.of(text, SHORTENED + TEXT_HINT);
+        }
+        return value;
+    }
+
+    private static void requireClearMark(String text, DecimalMark mark, boolean isWhole, Set<DecimalMark> inUse) {
+        boolean isOnlyMark = inUse.size() == 1 && inUse.contains(mark);
+        if ((isWhole || !isOnlyMark) && DecimalMark.isAmbiguous(text)) {
+            throw BadValue.of(
+                    text,
+                    "is %s with --decimal-point and %s with --decimal-comma. Pass the one that all of the file's numbers use.%s"
+                            .formatted(DecimalMark.POINT.read(text), DecimalMark.COMMA.read(text), TEXT_HINT));
+        }
+        if (mark == DecimalMark.COMMA && !inUse.contains(mark)) {
+            throw BadValue.of(text, "is a number only with --decimal-comma." + TEXT_HINT);
+        }
+    }
+
+    private static boolean leavesDigitsOut(String plain) {
+        return (plain.indexOf('E') >= 0 || plain.indexOf('e') >= 0)
+                && new BigDecimal(plain).scale() < 0
+                && !ROUND_NUMBER.matcher(plain).matches();
+    }
+
+    /** A number in Java's spelling as the boxed primitive or {@link BigDecimal} that suits {@code type}. */
+    static Object typed(String text, String plain, DataType type) {
+        try {
+            if (type == Primitive.FLOAT) {
+                return (float) inRange(Float.parseFloat(plain), plain);
+            }
+            if (type != Primitive.DOUBLE) {
+                return exact(new BigDecimal(plain), type);
+            }
+            double nearest = inRange(Double.parseDouble(plain), plain);
+            // A fraction may round, but two long ids must not become one.
+            if (Math.abs(nearest) >= 0x1p53 && isDigits(plain) && !survivesDouble(new BigDecimal(plain), nearest)) {
+                throw new ArithmeticException();
+            }
+            return nearest;
+        } catch (ArithmeticException | NumberFormatException e) {
+            throw BadValue.of(text, "does not fit the type " + type + " without losing digits.");
+        }
+    }
+
+    static boolean isDigits(String plain) {
+        return plain.chars().skip(1).allMatch(Character::isDigit) && plain.charAt(0) != '.';
+    }
+
+    /** Whether the nearest double, printed to as many digits, gives the same number. */
+    static boolean survivesDouble(BigDecimal number, double nearest) {
+        int digits = number.stripTrailingZeros().precision();
+        return digits <= DOUBLE_DIGITS
+                || new BigDecimal(nearest)
+                                .round(new MathContext(digits, RoundingMode.HALF_EVEN))
+                                .compareTo(number)
+                        == 0;
     }
 
     private static Object exact(BigDecimal number, DataType type) {
@@ -118,53 +177,10 @@ final class NumberText {
         };
     }
 
-    private static double inRange(double value, String text, DataType type) {
-        if (Double.isInfinite(value) && !text.endsWith("Infinity")) {
-            throw doesNotFit(text, type);
+    private static double inRange(double value, String plain) {
+        if (Double.isInfinite(value) && !plain.endsWith("Infinity")) {
+            throw new ArithmeticException();
         }
         return value;
-    }
-
-    private static BadValue doesNotFit(String text, DataType type) {
-        return BadValue.of(text, "does not fit the type " + type + " without losing digits.");
-    }
-
-    private static @Nullable String nonFinite(String text) {
-        return switch (text.toLowerCase(Locale.ROOT)) {
-            case "nan", "-nan" -> "NaN";
-            case "inf", "+inf", "infinity", "+infinity" -> "Infinity";
-            case "-inf", "-infinity" -> "-Infinity";
-            default -> null;
-        };
-    }
-
-    /** Digits with an optional sign, point and exponent. By hand, because it runs for every number in a file. */
-    private static boolean isPlain(String text) {
-        int start = afterSign(text, 0);
-        int end = afterDigits(text, start);
-        int digits = end - start;
-        if (end < text.length() && text.charAt(end) == '.') {
-            int fraction = end + 1;
-            end = afterDigits(text, fraction);
-            digits += end - fraction;
-        }
-        if (end < text.length() && Character.toLowerCase(text.charAt(end)) == 'e') {
-            int exponent = afterSign(text, end + 1);
-            end = afterDigits(text, exponent);
-            digits = end == exponent ? 0 : digits;
-        }
-        return digits > 0 && end == text.length();
-    }
-
-    private static int afterSign(String text, int at) {
-        return text.startsWith("-", at) || text.startsWith("+", at) ? at + 1 : at;
-    }
-
-    private static int afterDigits(String text, int from) {
-        int at = from;
-        while (at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9') {
-            at++;
-        }
-        return at;
     }
 }

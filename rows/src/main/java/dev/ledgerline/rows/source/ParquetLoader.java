@@ -33,7 +33,7 @@ final class ParquetLoader {
                     .orElseThrow(() -> refusal(file, Source.unknownColumn(source.name(), table)));
             String name = Sql.name(source.name());
             String value = schema.converted().contains(source.name()) ? standardise(name, source, file) : name;
-            String typed = reshape.value(value, source.type(), target.type(), target.name());
+            String typed = reshape.value(value, source.type(), Types.plain(target.type()), target.name());
             if (values.put(target, Sql.cast(typed, target.type())) != null) {
                 throw refusal(file, "the column '" + target.name() + "' appears twice.");
             }

@@ -7,50 +7,78 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
-/** Chooses the columns of a new table from every row of a text file. */
+/** Chooses the columns of a new table: their names from the first text file, and their types from every row of all. */
 final class SchemaGuess implements Cells {
     private final NumberText numbers;
     private final TimeText times;
-    private final boolean hasHeader;
     private final Map<String, Integer> positions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final List<String> names = new ArrayList<>();
     private final List<TypeGuess> guesses = new ArrayList<>();
+    private TextFile file;
 
-    private SchemaGuess(TextFile file) {
-        numbers = new NumberText(DecimalComma.isUsedIn(file, name -> true));
-        times = new TimeText(file.options.dateFormat());
-        hasHeader = file instanceof CsvFile;
+    private SchemaGuess(TextFile first) {
+        numbers = new NumberText(first.options);
+        times = new TimeText(first.options.dateFormat());
+        file = first;
     }
 
     /** @param chosen the types that the user gave, by column name in any letter case */
-    static List<Field> of(TextFile file, Map<String, DataType> chosen) {
-        SchemaGuess schema = new SchemaGuess(file);
-        file.read(schema);
+    static List<Field> of(List<TextFile> files, Map<String, DataType> chosen) {
+        TextFile first = files.get(0);
+        SchemaGuess schema = new SchemaGuess(first);
+        first.read(schema);
+        List<String> names = List.copyOf(schema.names);
+        for (TextFile later : files.subList(1, files.size())) {
+            schema.file = later;
+            later.read(schema);
+        }
+
         List<Field> columns = new ArrayList<>();
-        for (int i = 0; i < schema.names.size(); i++) {
-            String name = schema.names.get(i);
-            try {
-                DataType type = chosen.get(name);
-                columns.add(Field.of(
-                        name, type != null ? type : schema.guesses.get(i).type()));
-            } catch (BadValue e) {
-                throw LedgerlineException.badRequest("%s: %s To keep the column as text, pass --type %s=string."
-                        .formatted(file.path, e.in(name).getMessage(), name));
+        List<String> untyped = new ArrayList<>();
+        for (int i = 0; i < names.size(); i++) {
+            String name = names.get(i);
+            DataType type = chosen.containsKey(name)
+                    ? chosen.get(name)
+                    : schema.guesses.get(i).type();
+            if (type == null) {
+                untyped.add(name);
+            } else {
+                columns.add(Field.of(name, type));
             }
         }
+        if (!untyped.isEmpty()) {
+            String options = untyped.stream().map(SchemaGuess::typeOption).collect(Collectors.joining(" "));
+            throw LedgerlineException.badRequest(
+                    "%s has no value that shows the type of '%s', and types cannot change later."
+                                    .formatted(first.path, String.join("', '", untyped))
+                            + " Pass " + options + ", with the types that later rows will need."
+                            + " Or create the table first, as a nested type requires.");
+        }
         return columns;
+    }
+
+    private LedgerlineException refusal(String name, BadValue complaint) {
+        return file.refusal(
+                file.line,
+                "%s To choose the column's type, pass %s or another."
+                        .formatted(complaint.in(name).getMessage(), typeOption(name)));
+    }
+
+    private static String typeOption(String name) {
+        return (name.matches("\\w+") ? "--type %s=string" : "--type '%s=string'").formatted(name);
     }
 
     @Override
     public int column(String name) {
         return positions.computeIfAbsent(name, unseen -> {
-            if (hasHeader && (name.matches("[-+]?[\\d.,]+") || times.parse(name) != null)) {
+            if (file instanceof CsvFile && (name.matches("[-+]?[\\d.,]+") || times.parse(name) != null)) {
                 throw BadValue.of(
                         name, "looks like a value, not a column name. Add a header, or create the table first.");
             }
             names.add(name);
-            guesses.add(new TypeGuess(numbers, times));
+            guesses.add(new TypeGuess(numbers, times, complaint -> refusal(name, complaint)));
             return names.size() - 1;
         });
     }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of some files, as a query in one engine.
@@ -38,16 +39,17 @@ public record Source(String select, List<Field> columns) {
 
     /** Reads new rows. A file that lacks a partition column is refused, so that no row loses its value silently. */
     public static Source read(Engine engine, TableDefinition table, List<Path> files, TextOptions options) {
-        return read(engine, table, files, options, table.partitionColumns());
+        return read(engine, table, files, options, null);
     }
 
-    /**
-     * Reads rows that may leave columns out.
-     *
-     * @param required the columns that every file must have
-     */
-    public static Source read(
-            Engine engine, TableDefinition table, List<Path> files, TextOptions options, List<Field> required) {
+    /** Reads the rows of a merge, which must have their keys. The query's last column is their {@link GivenFields}. */
+    public static Source readChanges(
+            Engine engine, TableDefinition table, List<Path> files, TextOptions options, List<Field> keys) {
+        return read(engine, table, files, options, keys);
+    }
+
+    private static Source read(
+            Engine engine, TableDefinition table, List<Path> files, TextOptions options, @Nullable List<Field> keys) {
         List<Path> parquet = new ArrayList<>();
         List<TextFile> text = new ArrayList<>();
         for (Path file : files) {
@@ -61,16 +63,17 @@ public record Source(String select, List<Field> columns) {
         }
         Set<Field> found = new HashSet<>();
         BiConsumer<Path, Collection<Field>> columnsSeen = (file, columns) -> {
-            require(required, file, columns);
+            require(keys == null ? table.partitionColumns() : keys, file, columns);
             found.addAll(columns);
         };
         List<String> selects = new ArrayList<>();
         if (!text.isEmpty()) {
-            selects.add(TextLoader.load(engine, table, text, columnsSeen));
+            selects.add(TextLoader.load(engine, table, text, keys, columnsSeen));
         }
         if (!parquet.isEmpty()) {
             for (ParquetSchemas.Schema schema : ParquetSchemas.of(engine, parquet)) {
-                selects.add(ParquetLoader.load(engine, table, schema, columnsSeen));
+                String select = ParquetLoader.load(engine, table, schema, columnsSeen);
+                selects.add(keys == null ? select : withMask(select, table, schema.columns()));
             }
         }
         return new Source(
@@ -78,16 +81,31 @@ public record Source(String select, List<Field> columns) {
                 table.schema().stream().filter(found::contains).toList());
     }
 
-    /** The columns of a new table for this file's rows. {@code types} overrides what the file suggests. */
-    public static List<Field> schemaOf(Engine engine, Path file, TextOptions options, Map<String, DataType> types) {
+    private static String withMask(String select, TableDefinition table, List<Field> given) {
+        Object[] cells = new Object[table.schema().size()];
+        for (Field column : given) {
+            cells[table.schema().indexOf(find(table, column.name()).orElseThrow())] = GivenFields.cellOf(column.type());
+        }
+        return "SELECT *, %s AS %s FROM (%s)"
+                .formatted(Sql.text(GivenFields.mask(table.schema(), cells)), GivenFields.MASK, select);
+    }
+
+    /** The columns of a new table, which are the first file's. {@code types} overrides what the rows suggest. */
+    public static List<Field> schemaOf(
+            Engine engine, List<Path> files, TextOptions options, Map<String, DataType> types) {
         Map<String, DataType> chosen = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         chosen.putAll(types);
-        Format format = formatOf(file);
-        List<Field> columns = format == Format.PARQUET
+        Path file = files.get(0);
+        List<Field> columns = formatOf(file) == Format.PARQUET
                 ? ParquetSchemas.of(engine, List.of(file)).get(0).columns().stream()
                         .map(column -> Field.of(column.name(), chosen.getOrDefault(column.name(), column.type())))
                         .toList()
-                : SchemaGuess.of(textFile(file, format, options, name -> false), chosen);
+                : SchemaGuess.of(
+                        files.stream()
+                                .filter(text -> formatOf(text) != Format.PARQUET)
+                                .map(text -> textFile(text, formatOf(text), options, name -> false))
+                                .toList(),
+                        chosen);
         if (columns.isEmpty()) {
             throw LedgerlineException.badRequest(file + " is empty, so no table can be created from it.");
         }

@@ -49,8 +49,8 @@ abstract class TextFile {
 
     abstract void readRows(Cells cells) throws IOException;
 
-    /** Whether numbers in this file may be written with a decimal comma. */
-    abstract boolean mayUseDecimalComma();
+    /** What stands between the fields of a row. */
+    abstract char separator();
 
     final JsonParser open(JsonFactory format) throws IOException {
         InputStream bytes = new BufferedInputStream(Files.newInputStream(path), 1 << 16);

@@ -48,32 +48,49 @@ final class TextLoader implements Cells {
     private long rows;
     private long weight;
 
-    private TextLoader(Engine engine, TableDefinition table, String loaded, Jobs jobs, TextFile file, long rowsBefore) {
+    private TextLoader(
+            Engine engine,
+            TableDefinition table,
+            String loaded,
+            Jobs jobs,
+            TextFile file,
+            TextRows converter,
+            long rowsBefore) {
         this.engine = engine;
         this.table = table;
         this.loaded = loaded;
         this.jobs = jobs;
         this.file = file;
         schema = table.schema();
-        converter = new TextRows(file, table);
+        this.converter = converter;
         row = new Object[schema.size()];
         rows = rowsBefore;
     }
 
-    /** Returns a query for the rows, with all of the table's columns, and reports those that each file has. */
+    /**
+     * Returns a query for the rows, with all of the table's columns, and reports those that each file has.
+     *
+     * @param keys those of a merge, whose rows end with their {@link GivenFields}, or null for an append
+     */
     static String load(
             Engine engine,
             TableDefinition table,
             List<TextFile> files,
+            @Nullable List<Field> keys,
             BiConsumer<Path, Collection<Field>> columnsSeen) {
-        List<Field> staged = table.schema().stream()
+        List<Field> columns = new ArrayList<>(table.schema());
+        if (keys != null) {
+            columns.add(Field.of(GivenFields.MASK, Primitive.STRING));
+        }
+        List<Field> staged = columns.stream()
                 .map(column -> column.type().isScalar() ? column : Field.of(column.name(), Primitive.STRING))
                 .toList();
         String loaded = engine.create(ROW_NUMBER + " BIGINT, " + Sql.declarations(staged));
         long rows = 0;
         try (Jobs jobs = new Jobs(THREADS)) {
             for (TextFile file : files) {
-                TextLoader loader = new TextLoader(engine, table, loaded, jobs, file, rows);
+                TextLoader loader =
+                        new TextLoader(engine, table, loaded, jobs, file, new TextRows(file, table, keys), rows);
                 file.read(loader);
                 loader.submit();
                 rows = loader.rows;
@@ -82,8 +99,7 @@ final class TextLoader implements Cells {
                         loader.named.stream().mapToObj(table.schema()::get).toList());
             }
         }
-        return "(SELECT %s FROM %s ORDER BY %s)"
-                .formatted(Sql.list(table.schema(), TextLoader::typed), loaded, ROW_NUMBER);
+        return "(SELECT %s FROM %s ORDER BY %s)".formatted(Sql.list(columns, TextLoader::typed), loaded, ROW_NUMBER);
     }
 
     private static String typed(Field column) {
@@ -92,8 +108,8 @@ final class TextLoader implements Cells {
             return name;
         }
         DataType textual = Types.textual(column.type());
-        return FROM_TEXT.value(Sql.cast(name + "::JSON", textual), textual, column.type(), column.name()) + " AS "
-                + name;
+        return FROM_TEXT.value(Sql.cast(name + "::JSON", textual), textual, Types.plain(column.type()), column.name())
+                + " AS " + name;
     }
 
     @Override
@@ -118,11 +134,6 @@ final class TextLoader implements Cells {
 
     @Override
     public void endRow() {
-        for (int column = named.nextSetBit(0); column >= 0; column = named.nextSetBit(column + 1)) {
-            if (row[column] == null && !schema.get(column).nullable()) {
-                throw new BadValue("the column '" + schema.get(column).name() + "' may not be null.");
-            }
-        }
         batch.add(new TextRows.Row(rows++, file.line, row));
         row = new Object[row.length];
         weight += (long) CELL_WEIGHT * row.length;

@@ -20,61 +20,74 @@ final class TextRows {
     private final TextFile file;
     private final List<Field> schema;
     private final TextValues values;
+    private final @Nullable List<Field> keys;
     private final BitSet textPartitions = new BitSet();
 
     /**
      * A row as it was read.
      *
      * @param number its place among the rows of all files
-     * @param cells by the table's columns
+     * @param cells by the table's columns, with null for one that the row leaves out
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared, and there is one for every row.
     record Row(long number, long line, @Nullable Object[] cells) {}
 
-    TextRows(TextFile file, TableDefinition table) {
+    /** @param keys those of a merge, or null for an append */
+    TextRows(TextFile file, TableDefinition table, @Nullable List<Field> keys) {
         this.file = file;
+        this.keys = keys;
         schema = table.schema();
         table.partitionColumns().stream()
                 .filter(column -> column.type() == Primitive.STRING || column.type() == Primitive.BINARY)
                 .forEach(column -> textPartitions.set(schema.indexOf(column)));
-        boolean decimalComma = DecimalComma.isUsedIn(file, name -> Source.find(table, name)
+        values = new TextValues(file.options, MarksInUse.of(file, name -> Source.find(table, name)
                 .filter(column -> Types.isNumber(column.type()))
-                .isPresent());
-        values = new TextValues(new NumberText(decimalComma), new TimeText(file.options.dateFormat()));
+                .isPresent()));
     }
 
-    /** Appends each row's number and then its values. */
+    /** Appends each row's number, its values and, for a merge, its {@link GivenFields}. */
     void appendTo(DuckDBAppender appender, List<Row> rows) throws SQLException {
         for (Row row : rows) {
-            convert(row);
             appender.beginRow().append(row.number());
-            for (Object value : row.cells()) {
-                append(appender, value);
+            for (int column = 0; column < schema.size(); column++) {
+                try {
+                    append(appender, convert(row.cells(), column));
+                } catch (BadValue e) {
+                    throw file.refusal(
+                            row.line(),
+                            String.valueOf(e.in(schema.get(column).name()).getMessage()));
+                }
+            }
+            if (keys != null) {
+                appender.append(GivenFields.mask(schema, row.cells()));
             }
             appender.endRow();
         }
     }
 
-    private void convert(Row row) {
-        @Nullable Object[] cells = row.cells();
-        for (int column = 0; column < cells.length; column++) {
-            Object cell = cells[column];
-            try {
-                if (cell != null
-                        && textPartitions.get(column)
-                        && cell.toString().isEmpty()) {
-                    throw BadValue.of(
-                            cell, "is empty, and a partition would keep it as null. Leave the value out for null.");
-                }
-                cells[column] = cell == null
-                        ? null
-                        : values.convert(cell, schema.get(column).type());
-            } catch (BadValue e) {
-                throw file.refusal(
-                        row.line(),
-                        String.valueOf(e.in(schema.get(column).name()).getMessage()));
-            }
+    /** Leaves the JSON in a CSV field parsed among the cells. */
+    private @Nullable Object convert(@Nullable Object[] cells, int position) {
+        Field column = schema.get(position);
+        if (!column.type().isScalar() && cells[position] instanceof String json && !json.isBlank()) {
+            cells[position] = JsonFile.parse(json);
         }
+        Object cell = cells[position];
+        if (cell == null && keys != null) {
+            if (keys.contains(column)) {
+                throw new BadValue("the row leaves its key out.");
+            }
+            return null;
+        }
+        Object value = cell == null ? null : values.convert(cell, column.type());
+        if (value == null && !column.nullable()) {
+            throw new BadValue("the value may not be null.");
+        }
+        if (value != null
+                && textPartitions.get(position)
+                && String.valueOf(cell).isEmpty()) {
+            throw new BadValue("the value is empty, and a partition would keep it as null. Leave it out for null.");
+        }
+        return value;
     }
 
     private static void append(DuckDBAppender appender, @Nullable Object value) throws SQLException {

@@ -17,21 +17,24 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the values of a text file (see {@link Cells}) into values of a column's type, or refuses them. */
 final class TextValues {
     static final String NULL_HINT = " If it stands for a missing value, name it with --null.";
-    static final String DATE_HINT = "could have its day or its month first. Pass --date-format, as in dd/MM/yyyy.";
 
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
 
     private final NumberText numbers;
+    private final Set<DecimalMark> marksInUse;
     private final TimeText times;
 
-    TextValues(NumberText numbers, TimeText times) {
-        this.numbers = numbers;
-        this.times = times;
+    TextValues(TextOptions options, Set<DecimalMark> marksInUse) {
+        numbers = new NumberText(options);
+        times = new TimeText(options.dateFormat());
+        this.marksInUse = marksInUse;
     }
 
     /**
@@ -46,11 +49,7 @@ final class TextValues {
             boolean canBeEmpty = type == Primitive.STRING || type == Primitive.BINARY;
             return canBeEmpty && value == Cells.Blank.EMPTY ? scalar(value, type) : null;
         }
-        if (type.isScalar()) {
-            return scalar(value, type);
-        }
-        Object tree = value instanceof String json ? JsonFile.parse(json) : value;
-        return tree == null ? null : nested(tree, type).toString();
+        return type.isScalar() ? scalar(value, type) : nested(value, type).toString();
     }
 
     private Object scalar(Object value, DataType type) {
@@ -62,7 +61,9 @@ final class TextValues {
         }
         String text = value.toString().strip();
         if (Types.isNumber(type)) {
-            return numbers.parse(text, type);
+            return value instanceof Cells.JsonNumber
+                    ? NumberText.typed(text, Objects.requireNonNull(DecimalMark.POINT.read(text)), type)
+                    : numbers.parse(text, type, marksInUse);
         }
         if (Types.isTime(type)) {
             return time(text, type);
@@ -73,12 +74,7 @@ final class TextValues {
     private Object time(String text, DataType type) {
         TimeText.Moment moment = times.parse(text);
         if (moment == null) {
-            throw BadValue.of(
-                    text,
-                    TimeText.isAmbiguous(text)
-                            ? DATE_HINT
-                            : "is not a date or time such as 2026-12-01 08:00:00. Pass --date-format for another form."
-                                    + NULL_HINT);
+            throw times.refusal(text);
         }
         LocalDateTime local = moment.local();
         int offsetSeconds = moment.offset() == null ? 0 : moment.offset().getTotalSeconds();

@@ -1,12 +1,15 @@
 package dev.ledgerline.rows.source;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -26,11 +29,19 @@ final class TimeText {
     private static final Pattern CLOCK = Pattern.compile(
             "(?:[Tt]|,? +)(\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,9}))?)? ?([AaPp][Mm])? ?([Zz]|UTC|GMT|[+-]\\d\\d(?::?\\d\\d)?)?");
     private static final Pattern AMBIGUOUS = Pattern.compile("\\d\\d?([-/.])\\d\\d?\\1\\d\\d(\\d\\d)?([ T].*)?");
-    private static final List<DateTimeFormatter> UNAMBIGUOUS = Stream.of(
-                    "d.M.uuuu", "d MMM uuuu", "d MMMM uuuu", "d-MMM-uuuu", "MMM d, uuuu", "MMMM d, uuuu")
+    private static final DateTimeFormatter DAY_FIRST = formatter("d.M.uuuu");
+    private static final List<DateTimeFormatter> MONTH_NAMES = Stream.of(
+                    "d MMM uuuu", "d MMMM uuuu", "d-MMM-uuuu", "MMM d, uuuu", "MMMM d, uuuu")
             .map(TimeText::formatter)
             .toList();
 
+    /** Two letters between separators, which also take one digit. */
+    private static final Pattern PADDED_FIELD = Pattern.compile("(?<![A-Za-z])([dMHh])\\1(?![A-Za-z])");
+
+    /** No two of its fields are equal, so a pattern that mistakes one for another cannot read it back. */
+    private static final ZonedDateTime PROBE = ZonedDateTime.of(2026, 11, 23, 17, 45, 0, 0, ZoneId.of("UTC"));
+
+    private final @Nullable String pattern;
     private final @Nullable DateTimeFormatter own;
 
     /**
@@ -42,12 +53,42 @@ final class TimeText {
             LocalDateTime local, boolean hasClock, @Nullable ZoneOffset offset) {}
 
     TimeText(@Nullable String pattern) {
+        this.pattern = pattern;
+        own = pattern == null ? null : checkedFormatter(pattern);
+    }
+
+    private static DateTimeFormatter checkedFormatter(String pattern) {
         try {
-            own = pattern == null ? null : formatter(pattern);
-        } catch (IllegalArgumentException e) {
-            throw LedgerlineException.badRequest(
-                    "--date-format " + pattern + " is not a pattern such as dd/MM/yyyy: " + e.getMessage());
+            DateTimeFormatter format = formatter(PADDED_FIELD.matcher(pattern).replaceAll("$1"));
+            Moment back = parse(format.format(PROBE), format);
+            boolean mixesDays = pattern.contains("D") && pattern.contains("M");
+            if (back == null
+                    || mixesDays
+                    || !(back.hasClock() ? back.local() : back.local().with(PROBE.toLocalTime()))
+                            .equals(PROBE.toLocalDateTime())) {
+                throw new DateTimeException("It does not read back what it writes.");
+            }
+            return format;
+        } catch (IllegalArgumentException | DateTimeException e) {
+            throw new LedgerlineException(
+                    ErrorCode.BAD_REQUEST,
+                    "--date-format " + pattern + " does not describe a date. Letter case matters: dd is the day,"
+                            + " MM the month, yyyy the year, HH the hour and mm the minute, as in dd/MM/yyyy.",
+                    e);
         }
+    }
+
+    /** Says why {@link #parse} could not read the text. */
+    BadValue refusal(String text) {
+        if (pattern != null) {
+            return BadValue.of(text, "is not a date in the --date-format " + pattern + "." + TextValues.NULL_HINT);
+        }
+        return BadValue.of(
+                text,
+                isAmbiguous(text)
+                        ? "could have its day or its month first. Pass --date-format, as in dd/MM/yyyy."
+                        : "is not a date or time such as 2026-12-01 08:00:00. Pass --date-format for another form."
+                                + TextValues.NULL_HINT);
     }
 
     /** Whether the text is a date whose day and month could be either way round. */
@@ -60,7 +101,9 @@ final class TimeText {
     Moment parse(String text) {
         try {
             Moment moment = own == null ? null : parse(text, own);
-            return moment != null ? moment : parseStandard(text);
+            moment = moment != null ? moment : parseStandard(text);
+            // Beside a pattern that may put the month first, 1.12.2026 no longer has one meaning.
+            return moment != null || own != null ? moment : parse(text, DAY_FIRST);
         } catch (DateTimeException e) {
             return null;
         }
@@ -75,7 +118,7 @@ final class TimeText {
         if (date.lookingAt()) {
             return withClock(LocalDate.of(number(date, 1), number(date, 3), number(date, 4)), text, date.end());
         }
-        for (DateTimeFormatter format : UNAMBIGUOUS) {
+        for (DateTimeFormatter format : MONTH_NAMES) {
             Moment moment = parse(text, format);
             if (moment != null) {
                 return moment;
@@ -95,9 +138,10 @@ final class TimeText {
         if (time == null) {
             return fields.isSupported(ChronoField.MINUTE_OF_HOUR) ? null : withClock(date, text, end.getIndex());
         }
-        return end.getIndex() < text.length()
+        ZoneOffset offset = fields.query(TemporalQueries.zone()) == null
                 ? null
-                : new Moment(date.atTime(time), true, fields.query(TemporalQueries.offset()));
+                : ZonedDateTime.from(fields).getOffset();
+        return end.getIndex() < text.length() ? null : new Moment(date.atTime(time), true, offset);
     }
 
     private static @Nullable Moment withClock(LocalDate date, String text, int start) {

@@ -1,24 +1,26 @@
 package dev.ledgerline.rows.source;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import java.math.BigDecimal;
-import java.math.MathContext;
-import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses a type for one column of a new table: the narrowest that holds every value of the file unchanged. */
+/** Chooses a type for one column of a new table: the narrowest that holds every value unchanged. */
 final class TypeGuess {
-    private static final Pattern LEADING_ZERO = Pattern.compile("(\\+|-?0\\d).*");
     private static final Pattern HUGE_EXPONENT = Pattern.compile("[eE][-+]?\\d{4}");
+    private static final int MAX_DOUBLE_DIGITS = 17;
     private static final Set<String> NULL_WORDS = Set.of("null", "na", "n/a", "#n/a", "none", "\\n", "-");
 
     private enum Kind {
@@ -32,18 +34,20 @@ final class TypeGuess {
 
     private final NumberText numbers;
     private final TimeText times;
+    private final Function<BadValue, LedgerlineException> refusal;
     private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
     private final Map<String, TypeGuess> members = new LinkedHashMap<>();
     private @Nullable TypeGuess elements;
 
     /** A value that would be of another type than text, had the user named its spelling. */
-    private @Nullable BadValue doubt;
+    private @Nullable LedgerlineException doubt;
 
-    private @Nullable String nullWord;
-    private @Nullable String firstWord;
+    private @Nullable LedgerlineException shortened;
+    private @Nullable LedgerlineException strayWord;
     private long words;
     private long scalars;
     private boolean hasCodes;
+    private boolean hasPlus;
     private boolean hasClock;
     private boolean allLong = true;
     private boolean allDouble = true;
@@ -51,7 +55,9 @@ final class TypeGuess {
     private long wholeDigits;
     private long fractionDigits;
 
-    TypeGuess(NumberText numbers, TimeText times) {
+    /** @param refusal adds the place of the value that is being seen */
+    TypeGuess(NumberText numbers, TimeText times, Function<BadValue, LedgerlineException> refusal) {
+        this.refusal = refusal;
         this.numbers = numbers;
         this.times = times;
     }
@@ -59,36 +65,41 @@ final class TypeGuess {
     void see(@Nullable Object value) {
         if (value instanceof List<?> list) {
             kinds.add(Kind.LIST);
-            elements = elements == null ? new TypeGuess(numbers, times) : elements;
+            elements = elements == null ? new TypeGuess(numbers, times, refusal) : elements;
             list.forEach(elements::see);
         } else if (value instanceof Map<?, ?> object) {
             kinds.add(Kind.OBJECT);
-            object.forEach(
-                    (name, member) -> members.computeIfAbsent(name.toString(), n -> new TypeGuess(numbers, times))
-                            .see(member));
+            object.forEach((name, member) -> members.computeIfAbsent(
+                            name.toString(), n -> new TypeGuess(numbers, times, refusal))
+                    .see(member));
         } else if (value != null && !value.toString().isBlank() && !isSurelyText()) {
             scalars++;
-            seeScalar(value.toString().strip(), value instanceof Cells.Quoted);
+            String text = value.toString().strip();
+            if (value instanceof Cells.JsonNumber) {
+                seeNumber(Objects.requireNonNull(DecimalMark.POINT.read(text)));
+            } else {
+                seeScalar(text, value instanceof Cells.Quoted);
+            }
         } else if (value instanceof Cells.Quoted) {
             kinds.add(Kind.TEXT);
         }
     }
 
+    /** Null if the column, or a part of a nested one, has no value to tell by. */
+    @Nullable
     DataType type() {
-        if (kinds.contains(Kind.OBJECT) && members.isEmpty()) {
-            return new DataType.Map(Primitive.STRING, Primitive.STRING, true);
-        }
         if (kinds.contains(Kind.OBJECT)) {
-            return new DataType.Struct(members.entrySet().stream()
-                    .map(member -> Field.of(member.getKey(), member.getValue().type()))
-                    .toList());
+            return structType();
         }
         if (elements != null) {
-            return new DataType.Array(elements.type(), true);
+            DataType elementType = elements.type();
+            return elementType == null ? null : new DataType.Array(elementType, true);
         }
-        if (firstWord != null && !hasCodes && 2 * words < scalars) {
-            throw BadValue.of(
-                    firstWord, "is text, but most values are not. Correct it, or remove a row of totals or units.");
+        if (hasPlus && fractionDigits == 0) {
+            return Primitive.STRING;
+        }
+        if (strayWord != null && !hasCodes && 2 * words < scalars) {
+            throw strayWord;
         }
         if (kinds.contains(Kind.TEXT) || kinds.size() > 1) {
             return Primitive.STRING;
@@ -96,36 +107,49 @@ final class TypeGuess {
         if (doubt != null) {
             throw doubt;
         }
-        if (nullWord != null && !kinds.isEmpty()) {
-            throw BadValue.of(nullWord, "stands among values that are not text." + TextValues.NULL_HINT);
-        }
         if (kinds.contains(Kind.NUMBER)) {
             return numberType();
         }
         if (kinds.contains(Kind.TIME)) {
             return hasClock ? Primitive.TIMESTAMP : Primitive.DATE;
         }
-        return kinds.contains(Kind.BOOLEAN) ? Primitive.BOOLEAN : Primitive.STRING;
+        return kinds.contains(Kind.BOOLEAN) ? Primitive.BOOLEAN : null;
+    }
+
+    private @Nullable DataType structType() {
+        List<Field> fields = new ArrayList<>();
+        for (Map.Entry<String, TypeGuess> member : members.entrySet()) {
+            DataType type = member.getValue().type();
+            if (type == null) {
+                return null;
+            }
+            fields.add(Field.of(member.getKey(), type));
+        }
+        return fields.isEmpty() ? null : new DataType.Struct(fields);
     }
 
     private void seeScalar(String text, boolean quoted) {
         String number = quoted ? null : numbers.plain(text);
         TimeText.Moment moment = number == null ? times.parse(text) : null;
-        if (number != null) {
+        if (number != null && (numbers.hasLeadingZero(number) || NumberText.isCodeWithE(number))) {
+            seeCode();
+        } else if (number != null) {
+            hasPlus |= numbers.hasPlus(number);
+            if (shortened == null && number.contains("E+")) {
+                shortened = refusal.apply(BadValue.of(text, NumberText.SHORTENED));
+            }
             seeNumber(number);
         } else if (moment != null) {
             kinds.add(Kind.TIME);
             hasClock |= moment.hasClock();
         } else if (TimeText.isAmbiguous(text)) {
-            doubt = BadValue.of(text, TextValues.DATE_HINT);
+            seeDoubt(times.refusal(text));
         } else if (quoted) {
             seeWord(text);
         } else if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
             kinds.add(Kind.BOOLEAN);
         } else if (NULL_WORDS.contains(text.toLowerCase(Locale.ROOT))) {
-            nullWord = text;
-        } else if (NumberText.isFormatted(text)) {
-            doubt = BadValue.of(text, NumberText.COMMA_HINT);
+            seeDoubt(BadValue.of(text, "may not be meant as text." + TextValues.NULL_HINT));
         } else {
             seeWord(text);
         }
@@ -134,7 +158,19 @@ final class TypeGuess {
     private void seeWord(String text) {
         kinds.add(Kind.TEXT);
         words++;
-        firstWord = firstWord == null ? text : firstWord;
+        if (strayWord == null) {
+            strayWord = refusal.apply(BadValue.of(
+                    text, "is text, but most values are not. Correct it, or remove a row of totals or units."));
+        }
+    }
+
+    private void seeDoubt(BadValue complaint) {
+        doubt = doubt == null ? refusal.apply(complaint) : doubt;
+    }
+
+    private void seeCode() {
+        kinds.add(Kind.TEXT);
+        hasCodes = true;
     }
 
     /** Spares the rest of a text column the attempts to parse it. */
@@ -150,36 +186,22 @@ final class TypeGuess {
             return;
         }
         double nearest = Double.parseDouble(text);
-        // Postcodes and telephone numbers would lose a leading zero or plus; an id such as 12e4567 is no number.
-        if (LEADING_ZERO.matcher(text).matches()
-                || Double.isInfinite(nearest)
-                || HUGE_EXPONENT.matcher(text).find()) {
-            kinds.add(Kind.TEXT);
-            hasCodes = true;
+        if (Double.isInfinite(nearest) || HUGE_EXPONENT.matcher(text).find()) {
+            seeCode();
             return;
         }
         kinds.add(Kind.NUMBER);
         BigDecimal number = new BigDecimal(text);
-        boolean digitsOnly = text.chars().allMatch(character -> character == '-' || Character.isDigit(character));
-        allLong &= digitsOnly && number.unscaledValue().bitLength() < Long.SIZE;
-        allDouble &= survivesDouble(number, nearest);
+        allLong &= NumberText.isDigits(text) && number.unscaledValue().bitLength() < Long.SIZE;
+        allDouble &= number.precision() <= MAX_DOUBLE_DIGITS && NumberText.survivesDouble(number, nearest);
         wholeDigits = Math.max(wholeDigits, (long) number.precision() - number.scale());
         fractionDigits = Math.max(fractionDigits, number.scale());
     }
 
-    /** Whether the nearest double, printed to as many digits, gives the same number. */
-    private static boolean survivesDouble(BigDecimal number, double nearest) {
-        if (number.precision() > 17) {
-            return false;
-        }
-        return number.precision() <= 15
-                || new BigDecimal(nearest)
-                                .round(new MathContext(number.precision(), RoundingMode.HALF_EVEN))
-                                .compareTo(number)
-                        == 0;
-    }
-
     private DataType numberType() {
+        if (shortened != null && fractionDigits == 0) {
+            throw shortened;
+        }
         if (allLong) {
             return Primitive.LONG;
         }

@@ -75,7 +75,7 @@ class SourceTest {
         Path file = Files.writeString(folder.resolve("input"), text, encoding);
 
         assertThat(read(TABLE, file, TextOptions.DEFAULTS)).isEqualTo(ROWS);
-        assertThat(Source.schemaOf(engine, file, TextOptions.DEFAULTS, Map.of()))
+        assertThat(Source.schemaOf(engine, List.of(file), TextOptions.DEFAULTS, Map.of()))
                 .isEqualTo(TABLE.schema());
     }
 
@@ -150,14 +150,14 @@ class SourceTest {
     @Test
     void aNewTableGetsTypesThatLoseNothing() throws IOException {
         Path file = Files.writeString(folder.resolve("new.csv"), """
-                zip,big,wide,ratio,seen,ok,mixed,nothing
-                01234,9223372036854775808,1234567890.1234567891,NaN,2026-12-01T08:00:00.000001+01:00,true,7,
-                12345,1,2,0.30000000000000004,2026-12-02,FALSE,seven,
+                zip,big,wide,ratio,seen,ok,mixed
+                01234,9223372036854775808,1234567890.1234567891,NaN,2026-12-01T08:00:00.000001+01:00,true,7
+                12345,1,2,0.30000000000000004,2026-12-02,FALSE,seven
                 """);
 
-        assertThat(Source.schemaOf(engine, file, TextOptions.DEFAULTS, Map.of()))
+        assertThat(Source.schemaOf(engine, List.of(file), TextOptions.DEFAULTS, Map.of()))
                 .isEqualTo(Schemas.fields("zip string; big decimal(38,0); wide decimal(38,10); ratio double; "
-                        + "seen timestamp; ok boolean; mixed string; nothing string"));
+                        + "seen timestamp; ok boolean; mixed string"));
     }
 
     @Test
@@ -166,13 +166,13 @@ class SourceTest {
         Path totals = Files.writeString(folder.resolve("totals.csv"), "id,kg\n1,2\n2,3\nTotal,5\n");
         Path headless = Files.writeString(folder.resolve("headless.csv"), "1,Oslo\n2,Bern\n");
 
-        assertThatThrownBy(() -> Source.schemaOf(engine, dates, TextOptions.DEFAULTS, Map.of()))
+        assertThatThrownBy(() -> Source.schemaOf(engine, List.of(dates), TextOptions.DEFAULTS, Map.of()))
                 .hasMessageContaining("--date-format");
-        assertThatThrownBy(() -> Source.schemaOf(engine, headless, TextOptions.DEFAULTS, Map.of()))
+        assertThatThrownBy(() -> Source.schemaOf(engine, List.of(headless), TextOptions.DEFAULTS, Map.of()))
                 .hasMessageContaining("Add a header");
-        assertThatThrownBy(() -> Source.schemaOf(engine, totals, TextOptions.DEFAULTS, Map.of()))
+        assertThatThrownBy(() -> Source.schemaOf(engine, List.of(totals), TextOptions.DEFAULTS, Map.of()))
                 .hasMessageContaining("'Total' is text");
-        assertThat(Source.schemaOf(engine, dates, TextOptions.DEFAULTS, Map.of("DAY", Primitive.STRING)))
+        assertThat(Source.schemaOf(engine, List.of(dates), TextOptions.DEFAULTS, Map.of("DAY", Primitive.STRING)))
                 .isEqualTo(Schemas.fields("id long; day string"));
     }
 
@@ -217,7 +217,7 @@ class SourceTest {
     void aParquetFileGivesItsNestedTypesToANewTable() {
         Path file = parquet("SELECT [{a: 1, b: 'x'}] AS list, MAP {'k': 1.5} AS map, uuid() AS id");
 
-        assertThat(Source.schemaOf(engine, file, TextOptions.DEFAULTS, Map.of()))
+        assertThat(Source.schemaOf(engine, List.of(file), TextOptions.DEFAULTS, Map.of()))
                 .containsExactly(
                         Field.of("list", new DataType.Array(struct("a integer; b string"), true)),
                         Field.of("map", new DataType.Map(Primitive.STRING, new DataType.Decimal(2, 1), true)),
@@ -228,7 +228,7 @@ class SourceTest {
     void aMapWithNestedKeysIsRefusedInTextAndReadFromParquet() {
         Path file = parquet("SELECT MAP {[1, 2]: 'x'} AS routes");
         TableDefinition table =
-                TableDefinition.of(Source.schemaOf(engine, file, TextOptions.DEFAULTS, Map.of()), List.of());
+                TableDefinition.of(Source.schemaOf(engine, List.of(file), TextOptions.DEFAULTS, Map.of()), List.of());
 
         assertThatThrownBy(() -> read(table, "{\"routes\":{\"[1, 2]\":\"x\"}}"))
                 .hasMessageContaining("Append it from Parquet");
