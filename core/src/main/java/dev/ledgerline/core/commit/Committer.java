@@ -70,6 +70,7 @@ public final class Committer {
         /** Held back until the key has been looked for in the newest state, since this may be a repeat. */
         private @Nullable LedgerlineException expired;
 
+        private long preparedMillis;
         private long version;
 
         Attempt(CommitRequest request, @Nullable ReadCheck readCheck) {
@@ -101,6 +102,7 @@ public final class Committer {
                 }
                 expired = e;
             }
+            preparedMillis = table.clock().latestMillis();
         }
 
         private void followRead() {
@@ -149,7 +151,7 @@ public final class Committer {
             version = draft.version() + 1;
             return List.of(new Entry.Commit(
                     version,
-                    Math.max(table.nowMillis(), draft.timeMillis()),
+                    Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis()),
                     request.operation(),
                     options.author(),
                     change,
@@ -184,7 +186,9 @@ public final class Committer {
                 throw LedgerlineException.tooLarge("A table remembers the epochs of at most " + MAX_APPS + " apps.");
             }
             if (isClaimed(draft)) {
-                throw conflict("The commit adds a path whose file vacuum is deleting. Use a new name.", draft);
+                throw conflict(
+                        "The commit adds a path whose file vacuum has claimed, and may delete at any time. Use a new name.",
+                        draft);
             }
             resolution.requireNoneRevived(draft.files(), removalsToAvoid(draft), draft.version());
             if (expired != null) {

@@ -7,7 +7,7 @@ public record Claim(RunRef ref, Status status) {
     public enum Status {
         /** One vacuum is at work, and drops the claim when it is done. */
         OWNED,
-        /** A second vacuum took the work over. The first may only be paused, so the claim can never be dropped. */
+        /** It can never be dropped, since a paused vacuum, a held-up delete or a paused writer may yet act on it. */
         SHARED,
         /** A shared claim whose files are gone. */
         SPENT

@@ -19,7 +19,7 @@ final class Leases {
     private final long[] expiresMillis;
     private List<Integer> missing;
     private long activeMillis;
-    private long listedMillis;
+    private long listedMillis = Integer.MIN_VALUE;
 
     Leases(int tasks, long nowMillis) {
         this.grantedMillis = new long[tasks];
@@ -30,7 +30,7 @@ final class Leases {
 
     /** Whether the caller should list the results now. At most one caller a second is told so. */
     synchronized boolean shouldList(long nowMillis) {
-        boolean due = Math.abs(nowMillis - listedMillis) >= 1000;
+        boolean due = nowMillis - listedMillis >= 1000;
         listedMillis = due ? nowMillis : listedMillis;
         return due;
     }

@@ -48,12 +48,14 @@ public final class MergeDesk {
     private final TableLog table;
     private final Planner planner;
     private final Committer committer;
+    private final long startNanos;
     private final Map<RunId, Watch> watches = new ConcurrentHashMap<>();
 
     public MergeDesk(TableLog table, Planner planner, Committer committer) {
         this.table = table;
         this.planner = planner;
         this.committer = committer;
+        this.startNanos = table.storage().platform().nanoTime();
     }
 
     /** The version that a merge became, or null. */
@@ -130,14 +132,14 @@ public final class MergeDesk {
             return null;
         }
         watch.listResults();
-        return watch.leases.take(table.nowMillis()).orElse(null);
+        return watch.leases.take(steadyMillis()).orElse(null);
     }
 
     /** Returns whether there is such a task. */
     public boolean renew(RunId id, int task) {
         Optional<Entry.MergeOpened> open =
                 table.head().peek().merge(id).filter(merge -> task >= 0 && task < merge.tasks());
-        open.ifPresent(merge -> watch(merge).leases.renew(task, table.nowMillis()));
+        open.ifPresent(merge -> watch(merge).leases.renew(task, steadyMillis()));
         return open.isPresent();
     }
 
@@ -152,7 +154,7 @@ public final class MergeDesk {
         for (Entry.MergeOpened merge : leads ? state.merges() : List.<Entry.MergeOpened>of()) {
             Watch watch = watch(merge);
             watch.listResults();
-            if (watch.leases.idleMillis(table.nowMillis()) > MAX_IDLE.toMillis()) {
+            if (watch.leases.idleMillis(steadyMillis()) > MAX_IDLE.toMillis()) {
                 LOG.info("Abandoning merge {} of {}, which has been idle for {}", merge.id(), table.name(), MAX_IDLE);
                 abandon(merge.id());
             } else {
@@ -169,6 +171,11 @@ public final class MergeDesk {
         return version;
     }
 
+    /** Counts from 1, and does not jump when the wall clock does. */
+    private long steadyMillis() {
+        return 1 + (table.storage().platform().nanoTime() - startNanos) / 1_000_000;
+    }
+
     private Watch watch(Entry.MergeOpened merge) {
         return watches.computeIfAbsent(merge.id(), id -> new Watch(merge));
     }
@@ -183,12 +190,12 @@ public final class MergeDesk {
         Watch(Entry.MergeOpened merge) {
             this.merge = merge;
             this.objects = new MergeObjects(table.storage(), merge.id());
-            this.leases = new Leases(merge.tasks(), table.nowMillis());
+            this.leases = new Leases(merge.tasks(), steadyMillis());
         }
 
         void listResults() {
-            if (leases.shouldList(table.nowMillis())) {
-                leases.stillMissing(objects.missingTasks(merge.tasks()), table.nowMillis());
+            if (leases.shouldList(steadyMillis())) {
+                leases.stillMissing(objects.missingTasks(merge.tasks()), steadyMillis());
             }
         }
 

@@ -6,9 +6,9 @@ import dev.ledgerline.api.Periods;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
-import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.RetentionClock;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -20,15 +20,19 @@ import org.jspecify.annotations.Nullable;
 /** Finds versions in the log, by number or by time, and knows which of them retention has expired. Thread-safe. */
 public final class Versions {
     private final Log log;
-    private final Platform platform;
+    private final RetentionClock clock;
     private volatile @Nullable Landmark retained;
 
     /** No version of this table from {@code version} on was replaced before {@code timeMillis}. */
     private record Landmark(long createdSlot, long version, long timeMillis) {}
 
-    public Versions(Log log, Platform platform) {
+    public Versions(Log log, RetentionClock clock) {
         this.log = log;
-        this.platform = platform;
+        this.clock = clock;
+    }
+
+    public RetentionClock clock() {
+        return clock;
     }
 
     /** A version expires when it has been out of date for the whole retention period. The newest never does. */
@@ -124,7 +128,7 @@ public final class Versions {
     }
 
     private long cutoffMillis(TableState head) {
-        return platform.nowMillis() - head.definition().retention().toMillis();
+        return clock.earliestMillis() - head.definition().retention().toMillis();
     }
 
     public static LedgerlineException expired(String what, TableState head) {

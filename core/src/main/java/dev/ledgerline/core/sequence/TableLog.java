@@ -8,6 +8,7 @@ import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ public record TableLog(
         Roots roots = new Roots(storage);
         History history = new History(storage, log, roots);
         Head head = new Head(storage, log, history);
-        Versions versions = new Versions(log, resources.platform());
+        Versions versions = new Versions(log, new RetentionClock(storage.store(), resources.platform()));
         return new TableLog(
                 name, storage, log, roots, history, versions, head, new Sequencer(storage, log, head), null);
     }
@@ -70,6 +71,11 @@ public record TableLog(
             throw Versions.expired("Version " + version, newest);
         }
         return version == newest.version() ? work.apply(newest) : history.at(newest, version, work);
+    }
+
+    /** For the start and the end of whatever the table keeps for a time. It may ask the store. */
+    public RetentionClock clock() {
+        return versions.clock();
     }
 
     public long nowMillis() {

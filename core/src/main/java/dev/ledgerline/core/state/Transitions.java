@@ -120,7 +120,8 @@ public final class Transitions {
                 timeMillis,
                 state.sequencer(),
                 identity,
-                Layout.EMPTY,
+                // The next table has the same folder, in which a vacuum may still be deleting.
+                Layout.EMPTY.withClaims(state.layout().claims()),
                 List.of(),
                 Map.of(),
                 upkeep);

@@ -174,16 +174,11 @@ final class DirectoryStore implements Store {
         return true;
     }
 
-    /** The file server dates a new file. One that is read-only or out of inodes does not tell. */
+    /** A file server that is read-only or out of inodes does not tell. */
     @Override
     public OptionalLong clockMillis(String prefix) {
         try {
-            Path probe = Files.createTempFile(folder(prefix), Names.TEMPORARY, "");
-            try {
-                return OptionalLong.of(Files.getLastModifiedTime(probe).toMillis());
-            } finally {
-                Files.deleteIfExists(probe);
-            }
+            return OptionalLong.of(PendingFile.clockMillisIn(folder(prefix)));
         } catch (IOException unwritable) {
             return OptionalLong.empty();
         }

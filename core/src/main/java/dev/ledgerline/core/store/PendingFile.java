@@ -47,11 +47,22 @@ final class PendingFile implements Upload {
     static void removeIfAbandoned(Path temporary) {
         try {
             long writtenMillis = Files.getLastModifiedTime(temporary).toMillis();
-            if (Platform.system().nowMillis() - writtenMillis > ABANDONED_AFTER.toMillis()) {
+            long dueMillis = writtenMillis + ABANDONED_AFTER.toMillis();
+            if (Platform.system().nowMillis() > dueMillis && clockMillisIn(Folders.parent(temporary)) > dueMillis) {
                 Files.delete(temporary);
             }
         } catch (IOException goneOrReadOnly) {
             // Whoever lists the folder next tries again.
+        }
+    }
+
+    /** The file server's time, which it gives to a new file. */
+    static long clockMillisIn(Path folder) throws IOException {
+        Path probe = Files.createTempFile(folder, Names.TEMPORARY, "");
+        try {
+            return Files.getLastModifiedTime(probe).toMillis();
+        } finally {
+            Files.deleteIfExists(probe);
         }
     }
 

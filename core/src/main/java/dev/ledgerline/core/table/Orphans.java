@@ -1,7 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.log.Claim;
-import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
@@ -15,15 +13,13 @@ import dev.ledgerline.core.vacuum.WriteNotes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * The part of a vacuum that deletes the files which a writer noted and never committed. That writer may only be paused,
- * so their paths are claimed for good: its commit is then refused, however late it comes. Each such claim takes in the
- * earlier ones, so that commits have only one to look at.
+ * so their paths are claimed for good: its commit is then refused, however late it comes.
  */
 final class Orphans {
     /** A round writes three log entries, so it takes in many small notes, such as those of a Spark job's tasks. */
@@ -47,7 +43,8 @@ final class Orphans {
 
     /** Hands {@code delete} the files that may go, a batch at a time. A dry run leaves the log and the notes alone. */
     void run(boolean dryRun, Consumer<List<String>> delete) {
-        List<String> overdue = notes.overdue("", NOTES_PER_ROUND);
+        long nowMillis = table.clock().earliestMillis();
+        List<String> overdue = notes.overdue(nowMillis, "", NOTES_PER_ROUND);
         while (!overdue.isEmpty()) {
             TableState state = table.current();
             Set<String> noted = new HashSet<>();
@@ -59,7 +56,7 @@ final class Orphans {
             if (!dryRun) {
                 dataFiles.delete(overdue.subList(0, taken));
             }
-            overdue = notes.overdue(overdue.get(taken - 1), NOTES_PER_ROUND);
+            overdue = notes.overdue(nowMillis, overdue.get(taken - 1), NOTES_PER_ROUND);
         }
     }
 
@@ -76,26 +73,12 @@ final class Orphans {
                 delete.accept(storedAmong(pathsOf(dead)));
                 return;
             }
-            RunRef claim = claimForGood(dead, state);
+            RunRef claim = new LastingClaims(storage, router).make(dead, state);
             List<String> paths = pathsOf(dead);
             delete.accept(storedAmong(paths));
             removeHalfWritten(paths);
             router.send(new Request.FinishClaim(claim.id()));
         }
-    }
-
-    private RunRef claimForGood(MaskedRun dead, TableState state) {
-        List<RunRef> spent = state.layout().claims().stream()
-                .filter(claim -> claim.status() == Claim.Status.SPENT)
-                .map(Claim::ref)
-                .toList();
-        List<MaskedRun> all = new ArrayList<>(storage.openWhole(spent));
-        all.add(dead);
-        RunRef claim = Objects.requireNonNull(storage.merge(all, state.slot(), Cores.Priority.BULK));
-        router.send(new Request.MakeClaim(spent.stream().map(RunRef::id).toList(), claim));
-        // A claim that has been shared is never dropped.
-        router.send(new Request.ShareClaim(claim.id()));
-        return claim;
     }
 
     private List<String> storedAmong(List<String> paths) {

@@ -72,7 +72,7 @@ public final class Table {
                         state.version(),
                         Instant.ofEpochMilli(state.timeMillis()),
                         state.files().liveFiles(),
-                        state.removalRecords(table.nowMillis()),
+                        state.removalRecords(table.clock().earliestMillis()),
                         state.upkeep().checkpointVersion(),
                         state.definition(),
                         state.id(),

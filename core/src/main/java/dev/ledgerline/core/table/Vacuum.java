@@ -23,11 +23,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Deletes the data files whose latest removal has expired, and {@link Orphans}. Their paths are claimed in the log
- * first, so a vacuum that is paused for any time cannot delete a file that was added again. Thread-safe.
+ * first, and stay so until no delete can be on its way. So neither a vacuum that is paused nor a request that is
+ * held up can delete a file that was added again. Thread-safe.
  */
 public final class Vacuum {
     private static final String METADATA_FOLDER = Storage.FOLDER + "/";
@@ -66,7 +69,7 @@ public final class Vacuum {
     private final class Pass {
         private final boolean dryRun;
         private final Consumer<String> deleted;
-        private final long startMillis = table.nowMillis();
+        private final long startMillis = table.clock().earliestMillis();
         private final Set<RunId> done = new HashSet<>();
         private long files;
 
@@ -154,41 +157,64 @@ public final class Vacuum {
         }
 
         private void finish(RunRef claim) {
-            delete(MaskedRun.whole(storage.runs().open(claim)));
+            RoaringBitmap unsettled = delete(MaskedRun.whole(storage.runs().open(claim)));
+            if (!unsettled.isEmpty()) {
+                // A delete of these may still be on its way, so they never become free.
+                RunRef lasting =
+                        new LastingClaims(storage, router).make(storage.openOnly(claim, unsettled), table.current());
+                router.send(new Request.FinishClaim(lasting.id()));
+            }
             if (!dryRun) {
                 router.send(new Request.FinishClaim(claim.id()));
             }
         }
 
-        private void delete(MaskedRun paths) {
+        /** Returns the positions, among {@code paths}, of those for which an attempt went unanswered. */
+        private RoaringBitmap delete(MaskedRun paths) {
+            RoaringBitmap unsettled = new RoaringBitmap();
+            KeyMerge entries = new KeyMerge(List.of(paths), 1 << 16);
             List<String> batch = new ArrayList<>();
-            for (KeyMerge entries = new KeyMerge(List.of(paths), 1 << 16); entries.advance(); ) {
-                batch.add(entries.cursor().path());
-                if (batch.size() == DELETES_AT_ONCE * BATCHES_AT_ONCE) {
-                    flush(batch);
-                    batch.clear();
+            int first = 0;
+            for (boolean more = true; more; first += batch.size()) {
+                batch.clear();
+                while (more && batch.size() < DELETES_AT_ONCE * BATCHES_AT_ONCE) {
+                    more = entries.advance();
+                    if (more) {
+                        batch.add(entries.cursor().path());
+                    }
+                }
+                Set<String> inDoubt = flush(batch);
+                for (int i = 0; i < batch.size(); i++) {
+                    if (inDoubt.contains(batch.get(i))) {
+                        unsettled.add(first + i);
+                    }
                 }
             }
-            flush(batch);
+            return unsettled;
         }
 
-        private void flush(List<String> dead) {
+        /** Returns the paths for which an attempt went unanswered. */
+        private Set<String> flush(List<String> dead) {
             List<String> paths = LinkedFolders.leaveOut(dead, dataFiles);
-            if (!dryRun) {
-                deleteSideBySide(paths.stream().filter(Vacuum::isDataFile).toList());
-            }
+            Set<String> unsettled = dryRun
+                    ? Set.of()
+                    : deleteSideBySide(paths.stream().filter(Vacuum::isDataFile).toList());
             paths.forEach(deleted);
             files += paths.size();
+            return unsettled;
         }
 
-        private void deleteSideBySide(List<String> names) {
+        private Set<String> deleteSideBySide(List<String> names) {
+            Set<String> unsettled = ConcurrentHashMap.newKeySet();
             int batches = (names.size() + DELETES_AT_ONCE - 1) / DELETES_AT_ONCE;
-            storage.resources()
-                    .cores()
-                    .forEachBlocking(
-                            batches,
-                            batch -> dataFiles.delete(names.subList(
-                                    batch * DELETES_AT_ONCE, Math.min(names.size(), (batch + 1) * DELETES_AT_ONCE))));
+            storage.resources().cores().forEachBlocking(batches, i -> {
+                List<String> batch =
+                        names.subList(i * DELETES_AT_ONCE, Math.min(names.size(), (i + 1) * DELETES_AT_ONCE));
+                if (!dataFiles.delete(batch)) {
+                    unsettled.addAll(batch);
+                }
+            });
+            return unsettled;
         }
     }
 }

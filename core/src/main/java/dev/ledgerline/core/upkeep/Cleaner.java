@@ -36,13 +36,12 @@ public final class Cleaner {
     private final Checkpointer checkpointer;
     private long horizonSlot;
     private long sampledSlot;
-    private long sampledMillis;
+    private long sampledNanos;
     private long sweptSlot;
 
     public Cleaner(TableLog table, Checkpointer checkpointer) {
         this.table = table;
         this.checkpointer = checkpointer;
-        this.sampledMillis = table.nowMillis();
     }
 
     /** How often {@link #run} is worth calling. */
@@ -84,10 +83,11 @@ public final class Cleaner {
     }
 
     private void sampleHorizon(TableState state) {
-        if (sampledSlot == 0 || table.nowMillis() - sampledMillis >= LONGEST_JOB.toMillis()) {
+        long nowNanos = table.storage().platform().nanoTime();
+        if (sampledSlot == 0 || nowNanos - sampledNanos >= LONGEST_JOB.toNanos()) {
             horizonSlot = sampledSlot;
             sampledSlot = state.slot();
-            sampledMillis = table.nowMillis();
+            sampledNanos = nowNanos;
         }
     }
 

@@ -166,8 +166,8 @@ public final class Compactor {
             List<DatedRun> records = start.layout().shelf(shelf).stream()
                     .filter(run -> !run.ref().isInline())
                     .toList();
-            for (List<DatedRun> window :
-                    CompactionPolicy.everyWindow(shelf, records, start.definition(), table.nowMillis())) {
+            for (List<DatedRun> window : CompactionPolicy.everyWindow(
+                    shelf, records, start.definition(), table.clock().earliestMillis())) {
                 require(Adoption.submit(table, mergeRecords(shelf, window, Cores.Priority.BULK)));
             }
         }
@@ -197,7 +197,7 @@ public final class Compactor {
     }
 
     private Stream<Job> jobs(TableState state) {
-        long nowMillis = table.nowMillis();
+        long nowMillis = table.clock().earliestMillis();
         List<Job> jobs = new ArrayList<>();
         for (LiveRun run : state.files().runs()) {
             if (hasManyUnsavedDeadRows(run)) {

@@ -68,6 +68,7 @@ public final class Claims {
         private final List<RunId> consumed;
         private final @Nullable RunRef dead;
         private final PathSet paths;
+        private final long startMillis = table.clock().earliestMillis();
 
         NewClaim(List<RunId> consumed, @Nullable RunRef dead) {
             this.consumed = consumed;
@@ -118,7 +119,7 @@ public final class Claims {
         /** Whether neither retention nor a merge needs the versions before {@code oldestVersion}. */
         private boolean mayGo(List<DatedRun> records, long oldestVersion, TableState draft) {
             Duration retention = draft.definition().retention();
-            return records.stream().allMatch(run -> run.hasExpired(retention, table.nowMillis()))
+            return records.stream().allMatch(run -> run.hasExpired(retention, startMillis))
                     && draft.merges().stream().noneMatch(merge -> merge.readVersion() < oldestVersion);
         }
 

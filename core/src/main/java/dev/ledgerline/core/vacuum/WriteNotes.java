@@ -61,8 +61,8 @@ public final class WriteNotes {
     }
 
     /** The oldest notes after {@code startAfter} whose writers have had their time. */
-    public List<String> overdue(String startAfter, int limit) {
-        String tooYoung = startOfNames(platform.nowMillis() - PATIENCE.toMillis());
+    public List<String> overdue(long nowMillis, String startAfter, int limit) {
+        String tooYoung = startOfNames(nowMillis - PATIENCE.toMillis());
         return folder.list(PREFIX, startAfter, limit).stream()
                 .filter(name -> name.compareTo(tooYoung) < 0)
                 .toList();

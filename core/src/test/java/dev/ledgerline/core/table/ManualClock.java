@@ -13,6 +13,7 @@ public final class ManualClock implements Platform {
     private final AtomicLong millis = new AtomicLong(1_800_000_000_000L);
     private final Random random;
     private final Map<Duration, Runnable> duringSleep = new ConcurrentHashMap<>();
+    private volatile long errorMillis;
 
     public ManualClock(long seed) {
         this.random = new Random(seed);
@@ -26,9 +27,14 @@ public final class ManualClock implements Platform {
         millis.addAndGet(duration.toMillis());
     }
 
+    /** Shifts the wall clock alone. */
+    public void setWrongBy(Duration error) {
+        errorMillis = error.toMillis();
+    }
+
     @Override
     public long nowMillis() {
-        return millis.get();
+        return millis.get() + errorMillis;
     }
 
     @Override

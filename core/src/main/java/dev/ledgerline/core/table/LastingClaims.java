@@ -1,0 +1,29 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.TableState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Claims paths for good. Each such claim takes in the finished ones, so that commits have only one to look at. */
+record LastingClaims(Storage storage, Router router) {
+    /** The caller finishes the claim once the files are gone. */
+    RunRef make(MaskedRun paths, TableState state) {
+        List<RunRef> spent = state.layout().claims().stream()
+                .filter(claim -> claim.status() == Claim.Status.SPENT)
+                .map(Claim::ref)
+                .toList();
+        List<MaskedRun> all = new ArrayList<>(storage.openWhole(spent));
+        all.add(paths);
+        RunRef claim = Objects.requireNonNull(storage.merge(all, state.slot(), Cores.Priority.BULK));
+        router.send(new Request.MakeClaim(spent.stream().map(RunRef::id).toList(), claim));
+        // A claim that has been shared is never dropped.
+        router.send(new Request.ShareClaim(claim.id()));
+        return claim;
+    }
+}

@@ -1,0 +1,92 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.MergeInfo;
+import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.upkeep.Compactor;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The store's clock is right, and the coordinator's is not. */
+class WrongClockTest {
+    private static final Duration MONTH = Duration.ofDays(30);
+    private static final CommitOptions KEYED = CommitOptions.NONE.withIdempotencyKey("once");
+
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
+    private final Cluster.Node node = cluster.start();
+
+    @BeforeEach
+    void giveTheStoreAClock() {
+        cluster.store.setClock(() -> cluster.clock.nanoTime() / 1_000_000);
+        node.append(1);
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private long vacuum() {
+        return node.table().vacuum().run(false, path -> {}).files();
+    }
+
+    @Test
+    void aFastClockEndsNothingEarly() {
+        long removal = node.send(Edit.remove("file-1"), KEYED);
+        cluster.model.apply(Edit.remove("file-1"));
+        node.append(12);
+
+        cluster.clock.setWrongBy(MONTH);
+        node.ledger.clean();
+        node.ledger.compactDue(Compactor.Lane.SMALL);
+
+        assertThat(vacuum()).isZero();
+        assertThat(node.files(At.version(1))).containsOnlyKeys("file-1");
+        assertThat(node.table().describe(At.newest()).removalRecords()).isOne();
+        assertThat(node.send(Edit.remove("file-1"), KEYED)).isEqualTo(removal);
+
+        cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));
+        assertRefused(ErrorCode.VERSION_EXPIRED, () -> node.files(At.version(1)));
+        assertThat(vacuum()).isOne();
+    }
+
+    @Test
+    void aClockThatJumpsAbandonsNoMerge() {
+        String merge = node.table().merges().open(MergeRequest.of(null, 1)).id();
+        node.ledger.tidy();
+
+        cluster.clock.setWrongBy(MONTH);
+        node.ledger.tidy();
+
+        assertThat(node.table().merges().get(merge).state()).isEqualTo(MergeInfo.OPEN);
+    }
+
+    @Test
+    void aSlowClockDoesNotBackdateARemoval() {
+        cluster.clock.advance(MONTH);
+        cluster.clock.setWrongBy(MONTH.negated());
+        node.commit(Edit.remove("file-1"));
+
+        cluster.clock.setWrongBy(Duration.ZERO);
+
+        assertThat(vacuum()).isZero();
+    }
+
+    @Test
+    void aFastClockOfTheStoreEndsNothingEarlyEither() {
+        node.commit(Edit.remove("file-1"));
+
+        cluster.store.setClock(() -> cluster.clock.nowMillis() + MONTH.toMillis());
+        cluster.clock.advance(Cluster.RETENTION.minusMinutes(1));
+
+        assertThat(vacuum()).isZero();
+    }
+}
