@@ -7,7 +7,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.table.Model;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.Collections;
-import java.util.stream.LongStream;
 
 /** What a writer may rely on. */
 final class CommitPromises {
@@ -100,19 +99,16 @@ final class CommitPromises {
         }
     }
 
-    /**
-     * Commits that raced with it count as later, so it is judged against each version that it may have started from.
-     */
+    /** Whatever raced with it. */
     record ARestoreBringsItsVersionBack(Truth truth) implements Promise {
         @Override
         public void landed(Truth.Version version) {
             Write write = version.write();
             if (write.restored != null) {
-                assertThat(LongStream.range(write.versionWhenSent, version.number())
-                                .anyMatch(start -> Model.applied(truth.model.at(start), version.edit())
-                                        .equals(truth.model.at(write.restored))))
+                truth.count(version.number() > write.versionWhenSent + 1 ? "restore raced" : "restore alone");
+                assertThat(Model.applied(truth.model.newest(), version.edit()))
                         .as("version %d restores %d", version.number(), write.restored)
-                        .isTrue();
+                        .isEqualTo(truth.model.at(write.restored));
             }
         }
     }

@@ -65,6 +65,10 @@ final class Faults {
             inject(Scenario.Fault.CRASH, machine);
         } else if (step.kind() == Kind.SYNC && has(Scenario.Fault.POWER_LOSS) && random.nextInt(500) == 0) {
             inject(Scenario.Fault.POWER_LOSS, machine);
+        } else if (step.kind() == Kind.DELETE && has(Scenario.Fault.STALL) && world.chance(2)) {
+            scheduler.note("the delete is held up");
+            world.referee.heldUp(step);
+            throw new FaultyStore.LateWrite();
         } else if (cutOffUntilNanos.getOrDefault(machine, 0L) > scheduler.nowNanos()
                 || (strikes() && (step.isWrite() || world.chance(25)))) {
             scheduler.note("the step fails");

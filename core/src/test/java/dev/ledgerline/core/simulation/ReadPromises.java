@@ -75,6 +75,13 @@ final class ReadPromises {
 
     record VacuumDeletesOnlyWhatNobodyCanRead(Truth truth) implements Promise {
         @Override
+        public void landed(Truth.Version version) {
+            assertThat(version.edit().adds().keySet())
+                    .as("paths of version %d that a late delete may take", version.number())
+                    .noneMatch(truth.doomed::contains);
+        }
+
+        @Override
         public void deleting(String dataFile) {
             long last = lastListing(truth, dataFile);
             assertThat(truth.mayHaveExpired(last))

@@ -51,12 +51,27 @@ final class Referee {
     }
 
     void before(StoreStep step) {
-        if (step.kind() == Kind.DELETE && !step.name().startsWith(Truth.FOLDER)) {
-            String path = step.name().substring(TableFixture.NAME.length() + 1);
+        String path = dataFileDeletedBy(step);
+        if (path != null) {
             truth.count("data file deleted");
             judge(promise -> promise.deleting(path));
             vacuumedVersion = Math.max(vacuumedVersion, ReadPromises.lastListing(truth, path));
         }
+    }
+
+    /** The step stays in flight for any time, and its caller tries again. */
+    void heldUp(StoreStep step) {
+        String path = dataFileDeletedBy(step);
+        if (path != null) {
+            truth.count("delete held up");
+            truth.doomed.add(path);
+        }
+    }
+
+    private static String dataFileDeletedBy(StoreStep step) {
+        return step.kind() == Kind.DELETE && !step.name().startsWith(Truth.FOLDER)
+                ? step.name().substring(TableFixture.NAME.length() + 1)
+                : null;
     }
 
     /** Runs one attempt at a write, on a coordinator. */

@@ -15,6 +15,7 @@ import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.TableFixture;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,8 @@ final class Truth {
 
     final Model model = new Model();
     final Damage damage;
+    /** Data files with a delete that may land at any time. */
+    final Set<String> doomed = new HashSet<>();
 
     private final World world;
     private final List<Version> versions = new ArrayList<>();
@@ -83,11 +86,15 @@ final class Truth {
         return versions.subList((int) number, versions.size());
     }
 
-    /** Whether by some machine's clock the version has been out of date for the shortest retention, the first. */
+    /**
+     * Whether the version has truly been out of date for the shortest retention, the first, whatever the machines' clocks
+     * say. The store's clock is trusted to a second.
+     */
     boolean mayHaveExpired(long number) {
         return number < model.version()
-                && version(number + 1).commit.timeMillis()
-                        < world.latestMillis()
+                && Math.max(version(number + 1).commit.timeMillis(), version(number + 1).write.sentMillis)
+                        < world.trueMillis()
+                                + 1000
                                 - world.scenario.table().retention().toMillis();
     }
 

@@ -39,6 +39,7 @@ final class World implements AutoCloseable {
         this.truth = new Truth(this);
         this.referee = new Referee(this);
         this.faults = new Faults(this);
+        store.setClock(this::trueMillis);
     }
 
     Resources resources(Platform platform) {
