@@ -20,6 +20,9 @@ import org.roaringbitmap.RoaringBitmap;
 public record Storage(Store store, Runs runs, Resources resources) {
     public static final String FOLDER = "_ledgerline";
 
+    /** Under {@link #FOLDER}, for the files that Iceberg's readers open. */
+    public static final String ICEBERG_FOLDER = "iceberg/";
+
     public static Storage of(Store root, String table, Resources resources) {
         return of(root.under(table), resources);
     }

@@ -8,10 +8,12 @@ import dev.ledgerline.core.merge.MergePlan;
 import dev.ledgerline.core.run.RunDump;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Snapshot;
+import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -28,6 +30,14 @@ public final class Inspector {
         byte[] bytes = store.read(name);
         if (bytes == null) {
             throw LedgerlineException.notFound("There is no object " + name + " in " + store.location() + ".");
+        }
+        if (name.startsWith(Storage.ICEBERG_FOLDER)) {
+            lines.accept(
+                    "A file in Iceberg's format, " + bytes.length + " bytes. It is written again if it is absent.");
+            if (name.endsWith(".json")) {
+                new String(bytes, StandardCharsets.UTF_8).lines().forEach(lines);
+            }
+            return;
         }
         Envelope kind = Envelope.kindOf(bytes);
         if (kind == null) {

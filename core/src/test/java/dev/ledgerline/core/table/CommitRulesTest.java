@@ -7,11 +7,14 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Model.Edit;
 import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -157,9 +160,14 @@ class CommitRulesTest {
         Merges merges = fixture.table().merges();
         merges.putResult(merges.open(MergeRequest.of(null, 1)).id(), 0, Change.EMPTY);
 
+        Store log = fixture.table().log().storage().store();
+        log.create("iceberg/empty-deletes.avro", ByteBuffer.allocate(3));
+        log.create("iceberg/1.metadata.json", ByteBuffer.wrap(Json.toBytes(Map.of("format-version", 2))));
+
         StringBuilder text = new StringBuilder();
-        fixture.objects("").forEach(name -> Inspector.describe(fixture.store, name, 3, text::append));
+        log.list("", "", Integer.MAX_VALUE).forEach(name -> Inspector.describe(log, name, 3, text::append));
         assertThat(text)
-                .contains("SLOT", "ROOT", "MERGE_PLAN", "TASK_RESULT", "\"Commit\"", "bytes inline", ".parquet");
+                .contains("SLOT", "ROOT", "MERGE_PLAN", "TASK_RESULT", "\"Commit\"", "bytes inline", ".parquet")
+                .contains("Iceberg's format, 3 bytes", "format-version");
     }
 }

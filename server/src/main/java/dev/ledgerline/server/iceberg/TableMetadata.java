@@ -26,7 +26,7 @@ final class TableMetadata {
 
     static final int ALL_SNAPSHOTS = 1_000;
 
-    static final String FOLDER = Storage.FOLDER + "/iceberg/";
+    static final String FOLDER = Storage.FOLDER + "/" + Storage.ICEBERG_FOLDER;
 
     private final Table table;
     private final TableInfo info;
