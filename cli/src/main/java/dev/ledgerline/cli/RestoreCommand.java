@@ -1,10 +1,13 @@
 package dev.ledgerline.cli;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.AtOptions;
 import dev.ledgerline.command.Progress;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -24,8 +27,18 @@ final class RestoreCommand extends TableCommand {
         if (at.at().isNewest()) {
             throw LedgerlineException.badRequest("Say what to restore, with --version or --timestamp.");
         }
-        long earlier = table.describe(at.at()).version();
+        TableInfo wanted = table.describe(at.at());
+        long earlier = wanted.version();
+        List<Field> columns = table.describe().schema();
         long restored = Progress.during("Restoring", () -> table.restore(earlier, write.options()));
         output.printVersion("Restored version " + earlier + " as", restored);
+        List<String> added = columns.stream()
+                .map(Field::name)
+                .filter(name -> wanted.definition().column(name).isEmpty())
+                .toList();
+        if (!added.isEmpty()) {
+            System.err.println("A restore does not remove columns, so these stay although version " + earlier
+                    + " lacked them: " + String.join(", ", added) + ".");
+        }
     }
 }

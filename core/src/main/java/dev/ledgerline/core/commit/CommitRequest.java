@@ -7,8 +7,8 @@ import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
@@ -80,9 +80,9 @@ public record CommitRequest(
         return new CommitRequest(tableId, nothing, options, key, how, null, null, false, null);
     }
 
-    /** A repeated restore works out other actions, so its digest is of the version instead. */
-    public CommitRequest restoring(long version, List<RunRef> adds, List<RunRef> removes) {
-        Change actions = new Change(adds, removes, true, digestOf("restore " + version));
+    /** The sequencer works the actions out, and a repeat would have others, so the digest is of the version. */
+    public CommitRequest restoring(long version) {
+        Change actions = new Change(List.of(), List.of(), true, digestOf("restore " + version));
         return new CommitRequest(tableId, actions, options, key, null, version, null, false, null);
     }
 
@@ -93,6 +93,20 @@ public record CommitRequest(
                     + ", with other actions. Nothing was written. Give each commit a key of its own.");
         }
         return earlier.version();
+    }
+
+    boolean isFor(TableState state) {
+        return state.exists() && state.id().equals(tableId);
+    }
+
+    /** Refuses the request if it asks for another version than the one after {@code draft}. */
+    void requireNext(TableState draft) {
+        Long wanted = options.version();
+        if (wanted != null && wanted != draft.version() + 1) {
+            throw LedgerlineException.conflict(
+                    "The next version is " + (draft.version() + 1) + ", not " + wanted + ". Nothing was written.",
+                    draft.version());
+        }
     }
 
     /** What the history calls it. */

@@ -9,7 +9,6 @@ import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
-import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.NotSequencerException;
@@ -37,11 +36,13 @@ public final class Committer {
     private final TableLog table;
     private final Planner planner;
     private final Checkpointer checkpointer;
+    private final CommitGate gate;
 
     public Committer(TableLog table, Planner planner, Checkpointer checkpointer) {
         this.table = table;
         this.planner = planner;
         this.checkpointer = checkpointer;
+        this.gate = new CommitGate(table.storage().platform());
     }
 
     /**
@@ -51,6 +52,10 @@ public final class Committer {
      * @param findings the look-ups that another coordinator has done for it, if any
      */
     public long commit(CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
+        if (request.restoredVersion() != null) {
+            checkpointer.relieve();
+            return new Restore(table, gate, request, request.restoredVersion()).run();
+        }
         Attempt attempt = new Attempt(request, readCheck);
         if (findings != null) {
             attempt.resolution.assume(findings);
@@ -86,7 +91,7 @@ public final class Committer {
 
         @Override
         public void prepare(TableState recent) {
-            if (!isOurTable(recent) || key.findIn(recent.layout()) != null || isStale(recent)) {
+            if (!request.isFor(recent) || key.findIn(recent.layout()) != null || isStale(recent)) {
                 return;
             }
             checkpointer.relieve();
@@ -102,6 +107,7 @@ public final class Committer {
                 }
                 expired = e;
             }
+            gate.pass();
             preparedMillis = table.clock().latestMillis();
         }
 
@@ -123,7 +129,7 @@ public final class Committer {
                             <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
                     && singleUse.versionsBehind(draft) <= QUICK_VERSIONS
                     && (readCheck == null || readCheck.versionsBehind(draft) <= QUICK_VERSIONS);
-            return quick || !isOurTable(draft) || key.findIn(draft.layout()) != null;
+            return quick || !request.isFor(draft) || key.findIn(draft.layout()) != null;
         }
 
         @Override
@@ -160,7 +166,8 @@ public final class Committer {
                     options.readVersion() != null,
                     altered(draft.definition()),
                     request.merge(),
-                    epoch));
+                    epoch,
+                    null));
         }
 
         private void requireAdmissible(TableState draft) {
@@ -168,18 +175,12 @@ public final class Committer {
                     && request.columns() != draft.definition().schema().size()) {
                 throw conflict("The table has gained columns since the actions were read.", draft);
             }
-            Long wanted = options.version();
-            if (wanted != null && wanted != draft.version() + 1) {
-                throw conflict("The next version is " + (draft.version() + 1) + ", not " + wanted + ".", draft);
-            }
+            request.requireNext(draft);
             if (request.merge() != null && draft.merge(request.merge()).isEmpty()) {
                 throw LedgerlineException.notFound("Merge " + request.merge() + " was abandoned or has expired.");
             }
             change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
             requireUnused(draft);
-            if (request.restoredVersion() != null && request.restoredVersion() < draft.oldestVersion()) {
-                throw Versions.expired("Version " + request.restoredVersion(), draft);
-            }
             if (options.app() != null
                     && draft.epochs().size() >= MAX_APPS
                     && !draft.epochs().containsKey(options.app())) {
@@ -215,9 +216,6 @@ public final class Committer {
 
         private ReadCheck startReadCheck(long readVersion) {
             TableState head = table.current();
-            if (request.restoredVersion() != null) {
-                return ReadCheck.ofWholeTable(table, planner, readVersion);
-            }
             table.versions().requireRetained(head, readVersion);
             return ReadCheck.ofPlan(table, planner, head, readVersion, options.where(), options.serializable())
                     .andPaths(head, resolution.removes());
@@ -236,10 +234,6 @@ public final class Committer {
             return options.app() == null || options.epoch() == null
                     ? null
                     : new Entry.Epoch(options.app(), options.epoch());
-        }
-
-        private boolean isOurTable(TableState state) {
-            return state.exists() && state.id().equals(request.tableId());
         }
 
         /** Its runs may be gone, so there is no point in reading them. */

@@ -70,11 +70,6 @@ public final class ReadCheck {
         return check;
     }
 
-    /** For a write that plain commits can be ordered after, whatever they remove, but other guarded writes cannot. */
-    static ReadCheck ofWholeTable(TableLog table, Planner planner, long readVersion) {
-        return new ReadCheck(table, planner, readVersion, Condition.ALL, false);
-    }
-
     /** Counts the files at the read version that have one of {@code paths} as planned too. Comes before any advance. */
     ReadCheck andPaths(TableState head, PathSet paths) {
         Snapshot files = table.at(head, readVersion).files();

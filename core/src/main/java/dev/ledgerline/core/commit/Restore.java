@@ -1,115 +1,149 @@
 package dev.ledgerline.core.commit;
 
-import dev.ledgerline.core.memory.MemoryBudget;
-import dev.ledgerline.core.memory.Reservation;
-import dev.ledgerline.core.platform.Cores;
-import dev.ledgerline.core.run.EntryCursor;
-import dev.ledgerline.core.run.KeyMerge;
-import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.run.RowBatch;
-import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.run.RunWriter;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.replay.Versions;
+import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Rows;
-import dev.ledgerline.core.snapshot.Snapshot;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
-import java.util.LinkedHashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.roaringbitmap.RoaringBitmap;
+import org.jspecify.annotations.Nullable;
 
-/** Works out the actions that bring an earlier version's files back. It costs what changed since, not the table. */
-public final class Restore {
-    private static final int BATCH_ROWS = 4096;
+/**
+ * Makes a version with exactly the files and epochs of an earlier one. Its actions hold only for the version that they
+ * were worked out for, so it catches up with the log until nothing has come between, in the end behind the
+ * {@link CommitGate}. Not thread-safe.
+ */
+final class Restore implements Proposal {
+    /** Commits are held back once a step takes less than this, or steps have stopped getting shorter. */
+    private static final Duration SHORT_STEP = Duration.ofMillis(100);
 
-    private final Storage storage;
-    private final TableState head;
-    private final Touched then;
-    private final Touched now;
+    private static final int MOST_OPEN_STEPS = 4;
+    private static final Duration SHORTEST_HOLD = Duration.ofSeconds(1);
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(10);
 
-    private Restore(TableLog table, TableState head, long version) {
-        this.storage = table.storage();
-        this.head = head;
-        this.then = new Touched(table.at(head, version).files());
-        this.now = new Touched(head.files());
+    private final TableLog table;
+    private final Platform platform;
+    private final CommitGate gate;
+    private final CommitRequest request;
+    private final long restored;
+    private final KeySearch key;
+
+    private @Nullable Undo undo;
+    private Map<String, Long> epochs = Map.of();
+    private List<Rows> killed = List.of();
+    private Duration lastStep = Duration.ZERO;
+    private int openSteps;
+    private long preparedMillis;
+    private long version;
+
+    Restore(TableLog table, CommitGate gate, CommitRequest request, long restored) {
+        this.table = table;
+        this.platform = table.storage().platform();
+        this.gate = gate;
+        this.request = request;
+        this.restored = restored;
+        this.key = new KeySearch(table.storage(), request.key());
     }
 
-    /** Gives {@code request} the actions that turn {@code head} into {@code version}. */
-    public static CommitRequest plan(TableLog table, TableState head, long version, CommitRequest request) {
-        Restore restore = new Restore(table, head, version);
-        table.versions().forEach(head, version, head.version(), commit -> restore.note(commit.change()));
-        List<RunRef> adds = restore.adds();
-        return request.restoring(version, adds, restore.removes(adds));
-    }
-
-    private void note(Change change) {
-        for (List<RunRef> runs : List.of(change.adds(), change.removes())) {
-            PathSet paths = PathSet.of(storage, runs);
-            then.add(paths);
-            now.add(paths);
+    /** Returns the version that the request has, now or from before. */
+    long run() {
+        try {
+            table.sequencer().submit(this);
+            return version;
+        } finally {
+            gate.open(this);
         }
     }
 
-    private List<RunRef> adds() {
-        List<MaskedRun> rows = then.open();
-        return rows.isEmpty()
-                ? List.of()
-                : Stream.ofNullable(storage.merge(rows, head.slot(), Cores.Priority.BULK))
-                        .toList();
-    }
-
-    private List<RunRef> removes(List<RunRef> adds) {
-        now.subtract(PathSet.of(storage, adds));
-        List<MaskedRun> rows = now.open();
-        long bytes = PathSet.readAheadBytes(storage, rows.size());
-        try (Reservation unused = storage.resources().memory().reserve(MemoryBudget.Use.COMMIT, "restore", bytes);
-                RunWriter writer = storage.runs().writer(head.slot(), 0, MemoryBudget.Use.COMMIT)) {
-            RowBatch batch = new RowBatch();
-            for (KeyMerge paths = new KeyMerge(rows, bytes); paths.advance(); ) {
-                EntryCursor entry = paths.cursor();
-                batch.addEntry(entry.pathBytes(), 0, entry.pathLength(), 0, 0, RowBatch.DATA_CHANGE);
-                if (batch.rows() == BATCH_ROWS) {
-                    writer.append(batch);
-                    batch.clear();
-                }
+    @Override
+    public void prepare(TableState recent) {
+        if (isDecided(recent)) {
+            return;
+        }
+        if (undo == null) {
+            TableState target = table.at(recent, restored);
+            epochs = target.epochs();
+            undo = new Undo(table, target);
+        } else {
+            while (lastStep.compareTo(SHORT_STEP) > 0 && openSteps++ < MOST_OPEN_STEPS) {
+                catchUp(undo);
             }
-            writer.append(batch);
-            return Stream.ofNullable(writer.finish()).toList();
+            Duration wanted = SHORTEST_HOLD.plus(lastStep.multipliedBy(2));
+            gate.close(this, wanted.compareTo(LONGEST_HOLD) < 0 ? wanted : LONGEST_HOLD);
         }
+        catchUp(undo);
+        preparedMillis = table.clock().latestMillis();
     }
 
-    /** The live rows of a snapshot whose paths some commit since the restored version names. */
-    private final class Touched {
-        private final Snapshot snapshot;
-        private final Map<RunId, RoaringBitmap> rows = new LinkedHashMap<>();
-
-        Touched(Snapshot snapshot) {
-            this.snapshot = snapshot;
+    private void catchUp(Undo actions) {
+        long startNanos = platform.nanoTime();
+        TableState head = table.head().peek();
+        if (!isDecided(head)) {
+            actions.advance(head);
+            killed = actions.killedIn(head.files());
         }
+        lastStep = Duration.ofNanos(platform.nanoTime() - startNanos);
+    }
 
-        void add(PathSet paths) {
-            paths.liveRowsIn(snapshot).forEach(hit -> rowsOf(hit.run()).or(hit.rows()));
-        }
+    /** Whether the answer needs no actions: it is a repeat, or a refusal. */
+    private boolean isDecided(TableState state) {
+        return !request.isFor(state)
+                || key.findIn(state.layout()) != null
+                || restored < state.oldestVersion()
+                || restored > state.version();
+    }
 
-        void subtract(PathSet paths) {
-            paths.liveRowsIn(snapshot).forEach(hit -> rowsOf(hit.run()).andNot(hit.rows()));
-        }
+    @Override
+    public boolean isPreparedFor(TableState draft) {
+        return isDecided(draft) || (undo != null && undo.version() == draft.version() && knowsKilledIn(draft));
+    }
 
-        List<MaskedRun> open() {
-            List<Rows> some = rows.entrySet().stream()
-                    .filter(run -> !run.getValue().isEmpty())
-                    .map(run -> new Rows(run.getKey(), run.getValue()))
-                    .toList();
-            return snapshot.openOnly(some, storage);
-        }
+    /** A compaction may have moved the rows since. */
+    private boolean knowsKilledIn(TableState draft) {
+        return killed.stream().allMatch(rows -> draft.files().holds(rows.run()));
+    }
 
-        private RoaringBitmap rowsOf(RunId run) {
-            return rows.computeIfAbsent(run, id -> new RoaringBitmap());
+    @Override
+    public List<Entry> decide(TableState draft) {
+        table.requireSame(draft, request.tableId());
+        Receipt earlier = key.findIn(draft.layout());
+        if (earlier != null) {
+            version = request.versionFrom(earlier);
+            return List.of();
         }
+        // This also keeps it from adding a claimed path, since a claim ends every version that lists one.
+        if (restored < draft.oldestVersion()) {
+            throw Versions.expired("Version " + restored, draft);
+        }
+        request.requireNext(draft);
+        if (undo == null || undo.version() != draft.version()) {
+            throw LedgerlineException.conflict(
+                    "Other commits kept overtaking the restore. Nothing was written. Try again, or pause the writers.",
+                    draft.version());
+        }
+        Change change =
+                new Change(undo.adds(), undo.removes(), true, request.change().digest());
+        change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
+        version = draft.version() + 1;
+        return List.of(new Entry.Commit(
+                version,
+                Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis()),
+                request.operation(),
+                request.options().author(),
+                change,
+                knowsKilledIn(draft) ? killed : undo.killedIn(draft.files()),
+                request.key(),
+                true,
+                null,
+                null,
+                null,
+                epochs.equals(draft.epochs()) ? null : epochs));
     }
 }

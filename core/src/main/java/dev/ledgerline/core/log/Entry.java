@@ -11,6 +11,7 @@ import dev.ledgerline.core.sort.Change;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that happened to a table. Only {@link Created} and {@link Commit} have a version. */
@@ -45,6 +46,7 @@ public sealed interface Entry {
      * @param guarded whether it was based on a read, as merges and restores are
      * @param definition the table's new definition, if it changes
      * @param merge the merge that it ends
+     * @param restoredEpochs the last epoch of every streaming writer from now on, if a restore changes them
      */
     record Commit(
             long version,
@@ -57,7 +59,8 @@ public sealed interface Entry {
             boolean guarded,
             @Nullable TableDefinition definition,
             @Nullable RunId merge,
-            @Nullable Epoch epoch)
+            @Nullable Epoch epoch,
+            @Nullable Map<String, Long> restoredEpochs)
             implements Entry {
         /** The bytes of the runs that travel in the log. */
         public long inlineBytes() {

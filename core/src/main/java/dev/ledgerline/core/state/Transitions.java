@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -128,7 +129,7 @@ public final class Transitions {
     }
 
     private TableState commit(TableState state, Entry.Commit commit) {
-        Map<String, Long> epochs = state.epochs();
+        Map<String, Long> epochs = Objects.requireNonNullElse(commit.restoredEpochs(), state.epochs());
         if (commit.epoch() != null) {
             epochs = new TreeMap<>(epochs);
             epochs.put(commit.epoch().app(), commit.epoch().number());

@@ -6,7 +6,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.KeySearch;
-import dev.ledgerline.core.commit.Restore;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.scan.Planner;
@@ -16,7 +15,6 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
@@ -109,14 +107,14 @@ final class Commits {
     }
 
     long restore(TableState head, long version, CommitOptions options) {
-        CommitRequest request =
-                CommitRequest.of(head.id(), Change.EMPTY, options.withReadVersion(head.version()), storage.platform());
+        CommitRequest request = CommitRequest.of(head.id(), Change.EMPTY, options, storage.platform())
+                .restoring(version);
         // A repeat gets its answer even if the version has expired since.
         Receipt earlier = new KeySearch(storage, request.key()).findIn(head.layout());
         if (earlier != null) {
-            return request.restoring(version, List.of(), List.of()).versionFrom(earlier);
+            return request.versionFrom(earlier);
         }
         table.versions().requireRetained(head, version);
-        return router.send(new Request.Commit(Restore.plan(table, head, version, request)));
+        return router.send(new Request.Commit(request));
     }
 }

@@ -137,9 +137,7 @@ public final class Table {
         return commits.alter(change, options);
     }
 
-    /**
-     * Commits a new version with the files of {@code version}. Plain commits that race with it are ordered after it.
-     */
+    /** Commits a new version with exactly the files and epochs of {@code version}. The definition stays as it is. */
     public long restore(long version, CommitOptions options) {
         return withHead(head -> commits.restore(head, version, options));
     }

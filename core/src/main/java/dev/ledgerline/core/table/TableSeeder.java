@@ -68,6 +68,7 @@ public final class TableSeeder {
                         false,
                         null,
                         null,
+                        null,
                         null)));
         table.chores().checkpoint();
     }
