@@ -70,7 +70,7 @@ class StatusPageTest {
             assertThat(text("merges")).contains(where);
             assertThat(browser.findElements(By.tagName("img"))).isEmpty();
             await("the charts have points", () -> count("#commits path[d^=M], #plans path[d^=M]") == 4);
-            assertThat(count("#memory polygon")).isEqualTo(5);
+            assertThat(count("#memory polygon")).isEqualTo(6);
             assertThat(text("state")).isEqualTo("Live");
             assertThat(browser.executeScript(
                             "return performance.getEntriesByType('resource').every(r => r.name.startsWith(origin))"))

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.memory;
 
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.platform.Trace;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
 
 /**
  * A bound on what one kind of work holds at once, apart from the {@link MemoryBudget}: that work goes on to reserve
@@ -19,6 +19,7 @@ public final class Allowance {
     private final String what;
     private final long totalBytes;
     private final Platform platform;
+    private final LongConsumer used;
     private final Deque<Share> waiting = new ArrayDeque<>();
     private long usedBytes;
 
@@ -49,6 +50,12 @@ public final class Allowance {
 
     /** @param what names the work in a refusal */
     public Allowance(String what, long bytes, Platform platform) {
+        this(what, bytes, platform, usedBytes -> {});
+    }
+
+    /** @param used is told the total in use whenever that may have changed, as {@link Loan#resize} wants to be */
+    public Allowance(String what, long bytes, Platform platform, LongConsumer used) {
+        this.used = used;
         this.what = what;
         this.totalBytes = bytes;
         this.platform = platform;
@@ -64,7 +71,7 @@ public final class Allowance {
         if (!share.granted.tryAcquire()
                 && !Trace.get(Phase.PERMIT, () -> platform.acquire(share.granted, LONGEST_WAIT))
                 && withdraw(share)) {
-            throw LedgerlineException.busy("The memory for " + what + " is all in use. Try again, or raise --memory.");
+            throw new NoRoomException("The memory for " + what + " is all in use. Try again, or raise --memory.");
         }
         return share;
     }
@@ -85,5 +92,6 @@ public final class Allowance {
             usedBytes += next.bytes;
             next.granted.release();
         }
+        used.accept(usedBytes);
     }
 }

@@ -19,6 +19,9 @@ public final class Cache {
     /** A small cache does better with this much of the costly values whole than with more of anything else. */
     private static final long COSTLY_BYTES_FIRST = 16L << 20;
 
+    /** With less than one part in so many, reads would decode the same footers for every row. */
+    private static final int LEAST_PART = 8;
+
     private record Entry(Object value, int bytes) {}
 
     /** A value, and a way to make a far smaller one that does its work more slowly. That gives null if it cannot. */
@@ -31,6 +34,10 @@ public final class Cache {
     private final Allowance loading;
     private final LongAdder shelterHits = new LongAdder();
 
+    // Guarded by this.
+    private long shelteredBytes;
+    private long lentBytes;
+
     public Cache(long capacityBytes, Platform platform) {
         this.capacityBytes = capacityBytes;
         // Evicting on the caller keeps the bound tight and needs no thread.
@@ -41,11 +48,11 @@ public final class Cache {
                 .recordStats()
                 .build();
         this.loads = new SharedLoads(platform);
-        this.loading = new Allowance("loading dead rows", capacityBytes / 2, platform);
+        this.loading = new Allowance("decoding stored objects", capacityBytes / 2, platform);
         this.shelter = new Shelter(capacityBytes / 2, platform, new Shelter.Neighbour() {
             @Override
             public void shelterHas(long bytes) {
-                eviction().setMaximum(capacityBytes - bytes);
+                setSheltered(bytes);
             }
 
             @Override
@@ -89,9 +96,33 @@ public final class Cache {
         if (justLoaded != null) {
             return justLoaded;
         }
+        return whileLoading(loadBytes, () -> keep(key, load.get(), bytes));
+    }
+
+    /** Runs a load that holds up to {@code loadBytes} at once. Such loads wait for each other, and must not nest. */
+    public <T> T whileLoading(long loadBytes, Supplier<T> load) {
         try (Allowance.Share unused = loading.take(loadBytes)) {
-            return keep(key, load.get(), bytes);
+            return load.get();
         }
+    }
+
+    /** An empty loan. */
+    public Loan newLoan() {
+        return new Loan(this::lend);
+    }
+
+    private synchronized void lend(long moreBytes) {
+        lentBytes += moreBytes;
+        fit();
+    }
+
+    private synchronized void setSheltered(long bytes) {
+        shelteredBytes = bytes;
+        fit();
+    }
+
+    private void fit() {
+        eviction().setMaximum(Math.max(capacityBytes / LEAST_PART, capacityBytes - shelteredBytes - lentBytes));
     }
 
     private <T> T keep(Object key, Loaded<T> loaded, ToLongFunction<T> bytes) {
@@ -158,6 +189,10 @@ public final class Cache {
 
     public long usedBytes() {
         return eviction().weightedSize().orElseThrow() + shelter.usedBytes();
+    }
+
+    public synchronized long lentBytes() {
+        return lentBytes;
     }
 
     private Policy.Eviction<Object, Entry> eviction() {

@@ -98,7 +98,7 @@ public final class MemoryBudget {
         }
         granted = awaitRoom(use, what, bytes);
         if (granted == null) {
-            throw LedgerlineException.busy(
+            throw new NoRoomException(
                     "%s of memory is needed for %s, but other work holds it. Try again shortly, or raise --memory."
                             .formatted(Sizes.describe(bytes), what));
         }

@@ -49,6 +49,7 @@ public final class ChangeBuilder implements AutoCloseable {
     public void feed(byte[] text, int offset, int length) {
         begin();
         lines.feed(text, offset, offset + length);
+        sorter.rest();
         usable = true;
     }
 

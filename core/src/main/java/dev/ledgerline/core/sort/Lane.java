@@ -18,11 +18,13 @@ final class Lane {
     private static final int BYTES_PER_BYTE_OF_A_LINE = 6;
 
     private final ActionSchema schema;
-    private final ActionParser parser;
+
     private final int sliceBytes;
     private final int sliceLines;
 
+    private @Nullable ActionParser parser;
     private int start;
+    private int claimedBytes;
     private int[] lineEnds = new int[LEAST_LINES];
     private int lineCount;
     private long firstLine;
@@ -35,7 +37,7 @@ final class Lane {
 
     Lane(ActionSchema schema, int sliceBytes) {
         this.schema = schema;
-        this.parser = new ActionParser(schema);
+
         this.sliceBytes = sliceBytes;
         // Short lines need a limit too: one add with every statistic makes each row before it as wide as the table.
         this.sliceLines =
@@ -64,6 +66,7 @@ final class Lane {
             lineEnds[lineCount++] = lineEnd;
             at = lineEnd + 1;
         }
+        claimedBytes = at - from;
         mostLines = Math.max(mostLines, lineCount);
         mostTextBytes = Math.max(mostTextBytes, Math.min(at - from, 2 * sliceBytes));
         return at;
@@ -79,13 +82,38 @@ final class Lane {
                 + (long) BYTES_PER_BYTE_OF_A_LINE * longestLineBytes;
     }
 
+    /** The most that the claimed slice's rows take in empty buffers. */
+    long copyBytes() {
+        return SortBuffer.footprint(lineCount, schema.streams(), claimedBytes) + 2 * SortBuffer.EMPTY_BYTES;
+    }
+
+    /** Lets go of what earlier slices left. The claim stays. */
+    void shrink() {
+        parser = null;
+        mostLines = lineCount;
+        mostTextBytes = Math.min(claimedBytes, 2 * sliceBytes);
+    }
+
+    /** Whether the last slice had a line so long that its memory should not be kept for the next. */
+    boolean hadLongLine() {
+        return longestLineBytes > sliceBytes;
+    }
+
+    /** Ends the claim, once its rows have been taken, and lets go of everything. */
+    void reset() {
+        lineCount = 0;
+        claimedBytes = 0;
+        longestLineBytes = 0;
+        shrink();
+    }
+
     /** Keeps a refusal for {@link #check}, so that the first bad line is reported however the cores raced. */
     void parse(byte[] text) {
         adds().clear();
         removes().clear();
         try {
             for (int i = 0; i < lineCount; i++) {
-                parser.parseLine(text, i == 0 ? start : lineEnds[i - 1] + 1, lineEnds[i], firstLine + i);
+                parser().parseLine(text, i == 0 ? start : lineEnds[i - 1] + 1, lineEnds[i], firstLine + i);
             }
             digest = ActionDigest.ofAdds(adds().batch())
                     + ActionDigest.ofRemoves(removes().batch());
@@ -101,11 +129,11 @@ final class Lane {
     }
 
     ActionRows adds() {
-        return parser.adds();
+        return parser().adds();
     }
 
     ActionRows removes() {
-        return parser.removes();
+        return parser().removes();
     }
 
     long digest() {
@@ -114,6 +142,13 @@ final class Lane {
 
     boolean changesData() {
         return changesData(adds().batch()) || changesData(removes().batch());
+    }
+
+    private ActionParser parser() {
+        if (parser == null) {
+            parser = new ActionParser(schema);
+        }
+        return parser;
     }
 
     private static boolean changesData(RowBatch rows) {

@@ -3,6 +3,7 @@ package dev.ledgerline.core.sort;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.action.ActionParser;
 import dev.ledgerline.core.action.ActionRows;
+import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.RowBatch;
@@ -10,14 +11,15 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.StreamId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Adds, or removes, that gather in memory and leave as one sorted run. Not thread-safe. */
 final class SortBuffer {
     /** The entry's five vectors, the line, and the keys and result of the sort. */
     private static final int ENTRY_BYTES = 6 * 9 + 12;
-    /** A vector's object and its first, smallest arrays. */
-    private static final int VECTOR_BYTES = 400;
+
+    static final long EMPTY_BYTES = footprint(0, List.of(), 0);
 
     /** Whole blocks, and some tens of milliseconds of work. */
     private static final int SLICE_ROWS = 8192;
@@ -34,7 +36,11 @@ final class SortBuffer {
             rowBytes += stream.kind() == Kind.INT128 ? 17 : 9;
             vectors++;
         }
-        return (rows * rowBytes + textBytes) * 3 / 2 + vectors * VECTOR_BYTES;
+        return (rows * rowBytes + textBytes) * 3 / 2 + vectors * RowSizes.VECTOR_BYTES;
+    }
+
+    boolean isEmpty() {
+        return batch.rows() == 0;
     }
 
     long bytes() {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * and is let in only while two thirds of the commit share would stay free. Until its first spill it may double into
  * half of that room, because a few sorts that fit in memory cost less than many that spill. The other half stays free,
  * so sorts can never hold all that their run writers need. Any further growth is only into memory that nobody wants.
+ *
+ * <p>A sort that waits holds nothing, so two can never wait for each other.
  */
 final class SortMemory implements AutoCloseable {
     private static final String WHAT = "sorting a commit";
@@ -43,26 +45,27 @@ final class SortMemory implements AutoCloseable {
         return baseBytes + Math.min(shareBytes, LARGEST_BYTES) / 4;
     }
 
+    /** What a sort that cannot do without {@code leastBytes} needs so that its spilled runs are worth merging. */
+    long withRoomForRuns(long leastBytes) {
+        long roomyBytes = Math.max(workingSetBytes(), leastBytes + Math.min(shareBytes, LARGEST_BYTES) / 8);
+        return Math.max(leastBytes, Math.min(roomyBytes, shareBytes));
+    }
+
     boolean hasWorkingSet() {
         return heldBytes >= workingSetBytes();
     }
 
-    /** Holds at least this much, after waiting if need be. */
-    void hold(long bytes) {
-        if (bytes <= heldBytes) {
-            return;
-        }
-        boolean small = bytes <= baseBytes + shareBytes / 32;
-        long wanted = small ? bytes : Math.max(bytes, workingSetBytes());
+    /** Gives back all that is held, which the caller must have let go of, and waits for at least this much. */
+    void await(long bytes) {
+        close();
         long limit = budget.limitBytes(Use.COMMIT);
-        if (wanted > limit) {
-            throw LedgerlineException.tooLarge("Reading these actions needs " + Sizes.describe(wanted)
+        if (bytes > limit) {
+            throw LedgerlineException.tooLarge("Reading these actions needs " + Sizes.describe(bytes)
                     + " of memory, but a commit can have " + Sizes.describe(limit)
                     + ". Nothing was written. Shorten the lines or raise --memory.");
         }
-        long spareBytes = small ? 0 : Math.min(hasWorkingSet() ? shareBytes / 3 : shareBytes * 2 / 3, limit - wanted);
         long deadline = platform.nanoTime() + LONGEST_WAIT.toNanos();
-        while (!tryResize(wanted, spareBytes)) {
+        while (!tryRequire(bytes)) {
             if (platform.nanoTime() - deadline >= 0) {
                 throw LedgerlineException.busy(
                         "Other commits hold the memory for sorting. Nothing was written. Try again, or raise --memory.");
@@ -71,36 +74,52 @@ final class SortMemory implements AutoCloseable {
         }
     }
 
-    /** Like {@link #hold} within the working set. Past it, says whether there was memory to spare. */
-    boolean tryHold(long bytes) {
-        if (bytes <= Math.max(heldBytes, workingSetBytes())) {
-            hold(bytes);
+    /** Holds at least this much, which the sort cannot do without, if it is free now. */
+    boolean tryRequire(long bytes) {
+        if (bytes <= heldBytes) {
             return true;
         }
-        if (!hasWorkingSet()) {
-            hold(workingSetBytes());
+        if (bytes <= baseBytes + shareBytes / 32) {
+            return tryResize(bytes, 0);
+        }
+        long wanted = Math.max(bytes, workingSetBytes());
+        long spareBytes = hasWorkingSet() ? shareBytes / 3 : shareBytes * 2 / 3;
+        return tryResize(wanted, Math.max(0, Math.min(spareBytes, (budget.limitBytes(Use.COMMIT) - wanted) / 2)));
+    }
+
+    /** Like {@link #tryRequire} within the working set. Past it, takes only memory that is to spare. */
+    boolean tryHold(long bytes) {
+        if (bytes <= Math.max(heldBytes, workingSetBytes())) {
+            return tryRequire(bytes);
         }
         boolean maySaveSpilling = !spilled && bytes <= 2 * workingSetBytes();
-        return bytes <= LARGEST_BYTES && tryResize(bytes, maySaveSpilling ? shareBytes / 3 : shareBytes);
+        return tryRequire(workingSetBytes())
+                && bytes <= LARGEST_BYTES
+                && tryResize(bytes, maySaveSpilling ? shareBytes / 3 : shareBytes);
     }
 
     /** Gives back all but the working set, so that sorts which are waiting get their turn. */
-    void afterSpill(long stillNeededBytes) {
-        spilled = true;
+    void keep(long stillNeededBytes) {
         tryResize(Math.min(heldBytes, Math.max(stillNeededBytes, workingSetBytes())), 0);
+    }
+
+    void noteSpill() {
+        spilled = true;
     }
 
     @Override
     public void close() {
         if (reservation != null) {
             reservation.close();
+            reservation = null;
         }
+        heldBytes = 0;
     }
 
     /** Asking for the spare bytes too, and giving them back, is the one way to learn that they are free. */
     private boolean tryResize(long bytes, long spareBytes) {
         if (reservation == null) {
-            reservation = budget.tryReserve(Use.COMMIT, WHAT, bytes + spareBytes);
+            reservation = budget.tryReserve(Use.COMMIT, WHAT, 0);
         }
         if (reservation == null || !reservation.tryResize(bytes + spareBytes)) {
             return false;

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.sort;
 
 import dev.ledgerline.core.action.ActionSchema;
+import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.run.RunRef;
@@ -21,6 +22,7 @@ final class Sorter implements AutoCloseable {
     private final Cores cores;
     private final SortMemory memory;
     private final SpilledRuns spilled;
+    private final Loan text;
     private final int sliceBytes;
     private final List<Lane> lanes = new ArrayList<>();
 
@@ -28,6 +30,7 @@ final class Sorter implements AutoCloseable {
     private SortBuffer removes = new SortBuffer();
     private long textBytes;
     private long laneBytes;
+    private long roundNeedsBytes;
     private long nextLine = 1;
     private long digest;
     private boolean dataChange;
@@ -38,6 +41,7 @@ final class Sorter implements AutoCloseable {
         long baseBytes = 2 * SortBuffer.footprint(Lane.LEAST_LINES, schema.streams(), 0);
         memory = new SortMemory(resources.memory(), resources.platform(), baseBytes);
         spilled = new SpilledRuns(resources);
+        text = resources.cache().newLoan();
         sliceBytes = (int) Math.max(1 << 10, Math.min(resources.memory().shareBytes(Use.COMMIT) / 384, 256 << 10));
         lanes.add(new Lane(schema, sliceBytes));
     }
@@ -53,8 +57,10 @@ final class Sorter implements AutoCloseable {
 
     /** Waits for a large sort's memory now, while little is held, and takes more cores. */
     void expectMany() {
-        if (!memory.hasWorkingSet()) {
-            memory.hold(memory.workingSetBytes());
+        if (!memory.tryRequire(memory.workingSetBytes())) {
+            spill();
+            lanes.forEach(Lane::reset);
+            memory.await(memory.workingSetBytes());
         }
         long affordable = memory.workingSetBytes() / 4 / lanes.get(0).fullBytes();
         while (lanes.size() < Math.min(Math.min(cores.count(), MOST_LANES), affordable)) {
@@ -62,10 +68,10 @@ final class Sorter implements AutoCloseable {
         }
     }
 
-    /** Counts text that the caller is about to hold until the sort ends. */
+    /** Counts text that the caller is about to hold until the sort ends, even while it waits: a line or a round at most. */
     void holdText(long moreBytes) {
         textBytes += moreBytes;
-        makeRoom();
+        text.resize(textBytes);
     }
 
     /** Takes whole lines. */
@@ -81,6 +87,14 @@ final class Sorter implements AutoCloseable {
                 nextLine += lanes.get(busy).lineCount();
             }
             parseRound(text, lanes.subList(0, busy));
+        }
+    }
+
+    /** Gives back what long lines needed, since the next text may be long in coming. */
+    void rest() {
+        if (lanes.stream().anyMatch(Lane::hadLongLine)) {
+            lanes.forEach(Lane::reset);
+            memory.keep(adds.bytes() + removes.bytes());
         }
     }
 
@@ -118,13 +132,12 @@ final class Sorter implements AutoCloseable {
         adds = new SortBuffer();
         removes = new SortBuffer();
         memory.close();
+        text.close();
         spilled.close();
     }
 
     private void parseRound(byte[] text, List<Lane> busy) {
-        laneBytes = 0;
-        lanes.forEach(lane -> laneBytes += lane.bytes());
-        makeRoom();
+        makeRoom(busy);
         if (busy.size() == 1) {
             busy.get(0).parse(text);
         } else {
@@ -139,7 +152,6 @@ final class Sorter implements AutoCloseable {
         lane.check();
         if (!memory.tryHold(bytesWith(lane))) {
             spill();
-            memory.hold(bytesWith(lane));
         }
         adds.append(lane.adds());
         removes.append(lane.removes());
@@ -148,22 +160,40 @@ final class Sorter implements AutoCloseable {
     }
 
     private long bytesWith(Lane lane) {
-        return textBytes + laneBytes + adds.bytesWith(lane.adds()) + removes.bytesWith(lane.removes());
+        return laneBytes + adds.bytesWith(lane.adds()) + removes.bytesWith(lane.removes());
     }
 
-    private void makeRoom() {
-        if (!memory.tryHold(textBytes + laneBytes + adds.bytes() + removes.bytes())) {
-            spill();
-            memory.hold(textBytes + laneBytes + adds.bytes() + removes.bytes());
+    /** Holds enough for the round to end without waiting: at worst, each lane's rows go into empty buffers. */
+    private void makeRoom(List<Lane> busy) {
+        measure(busy);
+        if (memory.tryRequire(roundNeedsBytes) && memory.tryHold(laneBytes + adds.bytes() + removes.bytes())) {
+            return;
+        }
+        spill();
+        measure(busy);
+        if (!memory.tryRequire(roundNeedsBytes)) {
+            lanes.subList(busy.size(), lanes.size()).forEach(Lane::reset);
+            busy.forEach(Lane::shrink);
+            measure(busy);
+            memory.await(roundNeedsBytes);
         }
     }
 
+    private void measure(List<Lane> busy) {
+        laneBytes = lanes.stream().mapToLong(Lane::bytes).sum();
+        long copyBytes = busy.stream().mapToLong(Lane::copyBytes).max().orElse(0);
+        roundNeedsBytes = spilled.isEmpty() ? laneBytes + copyBytes : memory.withRoomForRuns(laneBytes + copyBytes);
+    }
+
     private void spill() {
-        SortBuffer.sort(adds, removes);
-        spilled.write(adds, removes);
+        if (!adds.isEmpty() || !removes.isEmpty()) {
+            SortBuffer.sort(adds, removes);
+            spilled.write(adds, removes);
+            memory.noteSpill();
+        }
         adds = new SortBuffer();
         removes = new SortBuffer();
-        memory.afterSpill(textBytes + laneBytes);
+        memory.keep(roundNeedsBytes);
     }
 
     private static void collect(@Nullable RunRef run, List<RunRef> runs) {

@@ -19,6 +19,7 @@ public record Vitals(Resources resources, Admission admission, IntSupplier conne
     Map<String, Long> memoryByUse() {
         Map<String, Long> bytes = new LinkedHashMap<>();
         bytes.put("cache", resources.cache().usedBytes());
+        bytes.put("state", resources.cache().lentBytes());
         for (Use use : Use.values()) {
             bytes.put(use.name().toLowerCase(Locale.ROOT), resources.memory().usedBytes(use));
         }
