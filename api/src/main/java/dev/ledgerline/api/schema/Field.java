@@ -23,7 +23,7 @@ public record Field(
     public static final String FIELD_ID_KEY = "delta.columnMapping.id";
 
     public Field {
-        metadata = Collections.unmodifiableMap(new LinkedHashMap<>(metadata));
+        metadata = metadata.isEmpty() ? Map.of() : Collections.unmodifiableMap(new LinkedHashMap<>(metadata));
     }
 
     /** A nullable field without metadata. */

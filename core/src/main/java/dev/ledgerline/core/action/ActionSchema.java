@@ -15,10 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's columns, prepared once for reading and writing its actions. Immutable. */
 public final class ActionSchema {
+    private static final int PREPARED_PART_OF_HEAP = 40;
+
+    /** A column with its streams and its places in the maps. Its name is held up to four times. */
+    private static final int COLUMN_BYTES = 300;
+
     /** By identity: every commit asks, and comparing two definitions costs as much as parsing an action. */
     private static final Cache<TableDefinition, ActionSchema> PREPARED = Caffeine.newBuilder()
             .weakKeys()
-            .maximumSize(64)
+            .maximumWeight(Runtime.getRuntime().maxMemory() / PREPARED_PART_OF_HEAP)
+            .weigher((TableDefinition table, ActionSchema schema) -> schema.retainedBytes)
             .executor(Runnable::run)
             .build();
 
@@ -33,6 +39,7 @@ public final class ActionSchema {
     final Dialect dialect;
 
     private int leafCount;
+    private int retainedBytes;
 
     private ActionSchema(TableDefinition table, Dialect dialect) {
         this.dialect = dialect;
@@ -65,6 +72,7 @@ public final class ActionSchema {
     private Group group(List<Field> fields, String prefix) {
         List<Column> members = new ArrayList<>();
         for (Field field : fields) {
+            retainedBytes += COLUMN_BYTES + prefix.length() + 4 * field.name().length();
             if (field.type() instanceof DataType.Struct struct) {
                 Group nested = group(struct.fields(), prefix + field.name() + ".");
                 members.add(new Column(this, field, prefix, members.size(), null, nested, -1));

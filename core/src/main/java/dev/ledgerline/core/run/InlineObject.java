@@ -7,9 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The only part of an inline run. It keeps what it decodes on itself, since every commit and plan comes back. */
 final class InlineObject extends RunObject {
+    /** Bounds are many times their stored size, so only those of the first columns that are asked for are kept. */
+    private static final int LEAST_BYTES_FOR_BOUNDS = 8 << 10;
+
     private final byte[] bytes;
     /** Copied on write. A lost race only means decoding again. */
     private volatile @Nullable Retained[] kept = {};
+
+    private volatile long boundsBytes;
 
     InlineObject(RunId run, byte[] bytes) {
         super(run, 0);
@@ -64,6 +69,13 @@ final class InlineObject extends RunObject {
         Retained value = kept(number, true);
         if (value == null) {
             value = load.get();
+            if (value instanceof Bounds) {
+                long withThese = boundsBytes + value.retainedBytes();
+                if (withThese > Math.max(LEAST_BYTES_FOR_BOUNDS, bytes.length)) {
+                    return (T) value;
+                }
+                boundsBytes = withThese;
+            }
             @Nullable Retained[] known = kept;
             known = Arrays.copyOf(known, Math.max(known.length, number - FOOTER + 1));
             known[number - FOOTER] = value;

@@ -20,12 +20,24 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
     private static final int SPARSE_ONE_IN = 16;
     private static final int SPARSE_PARTS_PER_WORKER = 4;
     private static final int FEWEST_SPARSE_PART_ROWS = 64;
+    /** An input holds its footer decoded, which in a wide table is more than all its buffers. */
+    private static final int FOOTER_BYTES_PER_BYTE = 5;
+
+    /** A stream's directory in the part that is being written, and its entry for each block. */
+    private static final int DIRECTORY_BYTES = 500;
+
+    private static final int DIRECTORY_BYTES_PER_BLOCK = 60;
+
     private static final int INLINE_INPUT_BYTES = 1 << 10;
     private static final int ROOMY_INPUT_BYTES = 256 << 10;
 
     static MergeSizing of(List<MaskedRun> inputs, long shareBytes, int mostWorkers) {
-        boolean hasStatistics =
-                inputs.stream().anyMatch(input -> !input.run().streams().isEmpty());
+        int streams = inputs.stream()
+                .map(input -> input.run().streams().size())
+                .filter(count -> count > 0)
+                .findFirst()
+                .orElse(0);
+        boolean hasStatistics = streams > 0;
         int rowBytes = KEY_BYTES_PER_ROW + (hasStatistics ? STATISTICS_BYTES_PER_ROW : 0);
         int usefulWorkers = hasStatistics ? mostWorkers : Math.min(mostWorkers, MOST_KEY_WORKERS);
         long wantedBytes = inputs.stream().mapToLong(MergeSizing::roomyBytes).sum();
@@ -36,10 +48,11 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
         long wantedRows = hasStatistics ? wantedPartRows(inputs, rows, mostWorkers) : rows;
         int partRows = (int) Math.min(Math.min(wantedRows, Layout.PART_ROWS), affordableBlocks * Layout.BLOCK_ROWS);
         long parts = (rows + partRows - 1) / partRows;
-        long workers =
-                Math.max(1, Math.min(Math.min(usefulWorkers, parts), workBytes / workerBytes(partRows, rowBytes)));
-        // Only a share of under 3 MiB, which no coordinator has, cannot pay for one worker.
-        long totalBytes = Math.min(inputBytes + workers * workerBytes(partRows, rowBytes), allowance(shareBytes));
+        long workers = Math.max(
+                1, Math.min(Math.min(usefulWorkers, parts), workBytes / workerBytes(partRows, rowBytes, streams)));
+        // A small share cannot pay for even one worker on a very wide table.
+        long totalBytes =
+                Math.min(inputBytes + workers * workerBytes(partRows, rowBytes, streams), allowance(shareBytes));
         return new MergeSizing(totalBytes, inputBytes, (int) workers, partRows);
     }
 
@@ -59,7 +72,10 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
     }
 
     static long leastBytes(MaskedRun input) {
-        return input.run().ref().isInline() ? INLINE_INPUT_BYTES : KeyMerge.INPUT_BYTES;
+        RunRef ref = input.run().ref();
+        return ref.isInline()
+                ? INLINE_INPUT_BYTES
+                : Math.max(KeyMerge.INPUT_BYTES, (long) FOOTER_BYTES_PER_BYTE * ref.footerLength());
     }
 
     private static long roomyBytes(MaskedRun input) {
@@ -67,8 +83,10 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
         return leastBytes(input) + (ref.isInline() ? 0 : Math.min(ROOMY_INPUT_BYTES, ref.bytes()));
     }
 
-    private static long workerBytes(int partRows, int rowBytes) {
+    private static long workerBytes(int partRows, int rowBytes, int streams) {
         long buffers = (long) WORKER_BUFFER_BYTES * Math.min(partRows, Layout.BLOCK_ROWS) / Layout.BLOCK_ROWS;
-        return buffers + (long) rowBytes * partRows;
+        long directoryBytes =
+                DIRECTORY_BYTES + (long) DIRECTORY_BYTES_PER_BLOCK * Layout.groups(partRows, Layout.BLOCK_ROWS);
+        return buffers + (long) rowBytes * partRows + streams * directoryBytes;
     }
 }

@@ -138,6 +138,10 @@ public final class RunRef {
     }
 
     /** The footer of the only part or of the manifest, whichever {@code root} is. */
+    int footerLength() {
+        return footerLength;
+    }
+
     void visitFooter(Extents.Stretches visitor) {
         visitor.accept(footerOffset, footerLength);
     }

@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionDigest;
+import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -11,6 +12,7 @@ import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.run.BlockReader;
+import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
@@ -43,6 +45,8 @@ final class Verifier {
 
     /** A step's values, and the blocks that they are decoded from. */
     private static final long READER_BYTES = 20L * VALUES_AT_ONCE;
+
+    private static final int TEXT_BYTES_AT_ONCE = 1 << 20;
 
     private static final int MAX_PROBLEMS = 100;
     private static final int ATTEMPTS = 6;
@@ -190,19 +194,26 @@ final class Verifier {
 
     private long digest(MaskedRun masked, int part) {
         Run run = masked.run();
-        long step = Math.max(
-                1,
-                VALUES_AT_ONCE / Math.max(FEWEST_VALUES_PER_ROW, run.streams().size()));
+        int streams = Math.max(FEWEST_VALUES_PER_ROW, run.streams().size());
+        long texts = run.streams().stream()
+                .filter(stream -> stream.kind() == Kind.BYTES)
+                .count();
+        // The first step allows for the longest bounds, and each later one for those that it has met.
+        long textBytesPerRow = texts * RowSizes.LONGEST_BOUND_BYTES;
         long end = (long) run.partFirstRow(part) + run.partRows(part);
         BlockReader reader = new BlockReader();
         RowBatch batch = new RowBatch();
         long sum = 0;
-        for (long from = run.partFirstRow(part); from < end; from += step) {
+        for (long from = run.partFirstRow(part); from < end; ) {
+            long step =
+                    Math.max(1, Math.min(VALUES_AT_ONCE / streams, TEXT_BYTES_AT_ONCE / Math.max(1, textBytesPerRow)));
             RoaringBitmap live = RoaringBitmap.bitmapOfRange(from, Math.min(from + step, end));
             masked.dead().removeFrom(live);
             batch.clear();
             reader.readRows(run, live.toArray(), 0, live.getCardinality(), batch);
             sum += ActionDigest.ofAdds(batch);
+            textBytesPerRow = batch.rows() == 0 ? textBytesPerRow : batch.textBytes() / batch.rows();
+            from += step;
             storage.resources().cores().yieldToUrgent();
         }
         return sum;
