@@ -80,7 +80,7 @@ public final class Coordinator implements AutoCloseable {
         Vitals vitals = new Vitals(resources, admission, listener::connections);
         Monitor monitor = new Monitor(requests, vitals, ledger, url, store.location());
         routes = Stream.of(
-                        Api.routes(ledger, resources.cores(), admission, watch),
+                        Api.routes(ledger, resources, admission, watch),
                         new PeerRoutes(ledger, admission.peers(), admission.followers()).routes(),
                         new IcebergCatalog(ledger, resources, admission).routes(),
                         monitor.routes(),

@@ -10,6 +10,7 @@ import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.scan.HeldCondition;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Proposal;
@@ -217,8 +218,10 @@ public final class Committer {
         private ReadCheck startReadCheck(long readVersion) {
             TableState head = table.current();
             table.versions().requireRetained(head, readVersion);
-            return ReadCheck.ofPlan(table, planner, head, readVersion, options.where(), options.serializable())
-                    .andPaths(head, resolution.removes());
+            try (HeldCondition where = planner.parse(options.where(), head.definition())) {
+                return ReadCheck.ofPlan(table, planner, head, readVersion, where.condition(), options.serializable())
+                        .andPaths(head, resolution.removes());
+            }
         }
 
         private @Nullable TableDefinition altered(TableDefinition definition) {

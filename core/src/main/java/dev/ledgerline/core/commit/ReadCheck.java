@@ -52,15 +52,9 @@ public final class ReadCheck {
         this.serializable = serializable;
     }
 
-    /** For a write that read the files of {@code readVersion} that may match {@code sql}. */
+    /** For a write that read the files of {@code readVersion} that may match {@code where}. */
     public static ReadCheck ofPlan(
-            TableLog table,
-            Planner planner,
-            TableState head,
-            long readVersion,
-            @Nullable String sql,
-            boolean serializable) {
-        Condition where = Condition.parse(sql, head.definition());
+            TableLog table, Planner planner, TableState head, long readVersion, Condition where, boolean serializable) {
         ReadCheck check = new ReadCheck(table, planner, readVersion, where, serializable);
         Snapshot files = table.at(head, readVersion).files();
         List<RoaringBitmap> selected = planner.select(table.storage().open(files), where);
@@ -77,6 +71,15 @@ public final class ReadCheck {
                 .forEach(rows ->
                         plan(Objects.requireNonNull(files.find(rows.run())).ref(), rows.rows()));
         return this;
+    }
+
+    /** The heap that it holds beside its condition. */
+    public long retainedBytes() {
+        return planned.stream()
+                .mapToLong(files -> files.rows.getLongSizeInBytes()
+                        + files.moved.getLongSizeInBytes()
+                        + (files.run.isInline() ? files.run.bytes() : 0))
+                .sum();
     }
 
     public long versionsBehind(TableState state) {

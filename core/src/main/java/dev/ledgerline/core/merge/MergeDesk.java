@@ -13,6 +13,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.scan.HeldCondition;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
@@ -30,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,10 @@ public final class MergeDesk {
 
     private static final Logger LOG = LoggerFactory.getLogger(MergeDesk.class);
     private static final int MAX_OPEN_MERGES = 64;
+    private static final int CHECKS_PART_OF_CACHE = 6;
+
+    /** Its lease, and its place among those that lack a result. */
+    private static final int TASK_BYTES = 40;
 
     private final TableLog table;
     private final Planner planner;
@@ -144,7 +150,7 @@ public final class MergeDesk {
     }
 
     /**
-     * Keeps each open merge's conflict check near the end of the log, so that its commit is quick, and expires idle
+     * Keeps each open merge's conflict check near the end of the log, as far as memory allows, so that its commit is quick, and expires idle
      * ones.
      */
     public void tend() {
@@ -161,6 +167,13 @@ public final class MergeDesk {
                 watch.follow();
             }
         }
+    }
+
+    /** The heap held for the open merges. */
+    public long retainedBytes() {
+        return watches.values().stream()
+                .mapToLong(watch -> watch.keptBytes() + (long) TASK_BYTES * watch.merge.tasks())
+                .sum();
     }
 
     private long requireCommitted(TableState state, RunId id) {
@@ -185,7 +198,12 @@ public final class MergeDesk {
         private final MergeObjects objects;
         private final Leases leases;
         private final Lock checking = table.storage().platform().newLock();
-        private @Nullable ReadCheck readCheck;
+
+        // Written under the lock. A check is kept between its uses only while the table's checks are within their
+        // bound.
+        private volatile @Nullable ReadCheck readCheck;
+        private volatile long checkBytes;
+        private long conditionBytes;
 
         Watch(Entry.MergeOpened merge) {
             this.merge = merge;
@@ -203,10 +221,13 @@ public final class MergeDesk {
             if (checking.tryLock()) {
                 whileChecking(() -> {
                     TableState state = table.head().peek();
-                    if (state.merge(merge.id()).isPresent()) {
-                        readCheck(state).advance(state);
+                    if (state.merge(merge.id()).isEmpty() || (readCheck == null && !mayKeepCheck())) {
+                        return 0;
                     }
-                    return 0;
+                    return withReadCheck(state, check -> {
+                        check.advance(state);
+                        return 0;
+                    });
                 });
             }
         }
@@ -230,8 +251,10 @@ public final class MergeDesk {
                         .withReadVersion(merge.readVersion())
                         .withOperation(request.operation())
                         .withAuthor(request.author());
-                return committer.commit(
-                        CommitRequest.ofMerge(state.id(), change, options, merge.id()), readCheck(state), usable);
+                return withReadCheck(
+                        state,
+                        check -> committer.commit(
+                                CommitRequest.ofMerge(state.id(), change, options, merge.id()), check, usable));
             });
         }
 
@@ -250,18 +273,40 @@ public final class MergeDesk {
             }
         }
 
-        private ReadCheck readCheck(TableState state) {
-            if (readCheck == null) {
-                MergePlan plan = objects.plan();
-                readCheck = ReadCheck.ofPlan(
-                        table,
-                        planner,
-                        state,
-                        plan.readVersion(),
-                        plan.request().where(),
-                        plan.isSerializable());
+        private long withReadCheck(TableState state, ToLongFunction<ReadCheck> work) {
+            ReadCheck kept = readCheck;
+            if (kept != null) {
+                return useAndKeep(kept, work);
             }
-            return readCheck;
+            MergePlan plan = objects.plan();
+            try (HeldCondition where = planner.parse(plan.request().where(), state.definition())) {
+                conditionBytes = where.retainedBytes();
+                return useAndKeep(
+                        ReadCheck.ofPlan(
+                                table, planner, state, plan.readVersion(), where.condition(), plan.isSerializable()),
+                        work);
+            }
+        }
+
+        private long useAndKeep(ReadCheck check, ToLongFunction<ReadCheck> work) {
+            checkBytes = conditionBytes + check.retainedBytes();
+            readCheck = mayKeepCheck() ? check : null;
+            return work.applyAsLong(check);
+        }
+
+        /** A table's only check is kept whatever its size: without it, a large merge's commit would take seconds more. */
+        private boolean mayKeepCheck() {
+            long othersBytes = watches.values().stream()
+                    .filter(other -> !other.equals(this))
+                    .mapToLong(Watch::keptBytes)
+                    .sum();
+            return othersBytes == 0
+                    || othersBytes + checkBytes
+                            <= table.storage().resources().cache().capacityBytes() / CHECKS_PART_OF_CACHE;
+        }
+
+        long keptBytes() {
+            return readCheck == null ? 0 : checkBytes;
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.merge;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.envelope.Envelope;
@@ -11,6 +11,7 @@ import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.scan.Splits;
 import dev.ledgerline.core.sequence.SingleUse;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
@@ -31,6 +32,11 @@ public final class MergeObjects {
     /** A thousand results are held at once when the merge commits. */
     private static final long MAX_INLINE_BYTES = 2048;
 
+    /** At worst, for work that is a list of empty objects. */
+    private static final int DECODED_BYTES_PER_BYTE = 32;
+
+    private static final int JSON_NODE_BYTES = 128;
+
     private final Storage storage;
     private final RunId id;
 
@@ -46,9 +52,19 @@ public final class MergeObjects {
 
     public MergePlan plan() {
         String name = id.objectName("plan");
+        return storage.resources().cache().get(name, () -> readPlan(name), MergeObjects::bytesOf);
+    }
+
+    private MergePlan readPlan(String name) {
+        byte[] bytes = storage.store().read(name);
+        if (bytes == null) {
+            throw CorruptException.missing(name);
+        }
         return storage.resources()
                 .cache()
-                .get(name, () -> require(Envelope.MERGE_PLAN, name, MergePlan.class), MergeObjects::bytesOf);
+                .whileLoading(
+                        (long) DECODED_BYTES_PER_BYTE * bytes.length,
+                        () -> Envelope.MERGE_PLAN.open(name, bytes, MergePlan.class));
     }
 
     /** The store decides between racing results: the first counts. */
@@ -148,6 +164,20 @@ public final class MergeObjects {
     }
 
     private static long bytesOf(MergePlan plan) {
-        return 512L * plan.tasks().size() + 4L * Json.toBytes(plan.request()).length;
+        JsonNode work = plan.request().work();
+        return new Splits(plan.files(), plan.tasks()).retainedBytes() * 2
+                + 2L * Objects.requireNonNullElse(plan.request().where(), "").length()
+                + (work == null ? 0 : bytesOf(work));
+    }
+
+    private static long bytesOf(JsonNode node) {
+        long bytes = JSON_NODE_BYTES + (node.isTextual() ? 2L * node.textValue().length() : 0);
+        for (JsonNode child : node) {
+            bytes += bytesOf(child);
+        }
+        return bytes
+                + node.properties().stream()
+                        .mapToLong(field -> field.getKey().length())
+                        .sum();
     }
 }

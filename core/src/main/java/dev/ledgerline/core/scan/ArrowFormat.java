@@ -2,6 +2,7 @@ package dev.ledgerline.core.scan;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.action.RowSizes;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Field;
@@ -70,7 +71,7 @@ record ArrowFormat(TableDefinition table, long version, boolean withStats) imple
     }
 
     @Override
-    public int statsColumns() {
-        return withStats ? table.leaves().size() : 0;
+    public RowSizes sizes() {
+        return withStats ? RowSizes.of(table) : RowSizes.NO_STATISTICS;
     }
 }

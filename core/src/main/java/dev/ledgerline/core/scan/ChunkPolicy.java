@@ -1,5 +1,6 @@
 package dev.ledgerline.core.scan;
 
+import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
@@ -18,10 +19,11 @@ final class ChunkPolicy implements AutoCloseable {
 
     private static final int STATS_DECODING_BYTES = 1 << 20;
     private static final int GUESSED_FILE_BYTES = 400;
-    private static final int GUESSED_BYTES_PER_COLUMN = 150;
+
     /** Fewer are not worth another core's waking up. */
     private static final int FEWEST_FILES = 64;
 
+    final boolean hasStatistics;
     private final int chunkBytes;
     private final long bytesPerEncoder;
     private final int mostEncoders;
@@ -34,17 +36,22 @@ final class ChunkPolicy implements AutoCloseable {
     /** Files without statistics, or with short paths, say little about those that follow. */
     private final long leastFileBytes;
 
-    ChunkPolicy(Workshop workshop, int statsColumns) {
+    ChunkPolicy(Workshop workshop, RowSizes sizes) {
+        hasStatistics = sizes.mostStatsBytes() > 0;
         MemoryBudget budget = workshop.resources.memory();
         cores = workshop.resources.cores().count();
         readAheadKibibytes = workshop.readAheadKibibytes;
         long share = budget.shareBytes(Use.PLAN);
-        long decodingBytes = statsColumns == 0 ? 0 : Math.min(STATS_DECODING_BYTES, share / 16);
-        chunkBytes = (int) Math.min(
-                statsColumns == 0 ? CHUNK_BYTES : statsChunkBytes(share / 3 / cores - decodingBytes), share / 16);
-        bytesPerEncoder = (long) (chunkBytes * BYTES_HELD_PER_BYTE) + decodingBytes;
+        long decodingBytes = hasStatistics ? Math.min(STATS_DECODING_BYTES, share / 16) + sizes.emptyBatchBytes() : 0;
+        chunkBytes = (int)
+                Math.min(hasStatistics ? statsChunkBytes(share / 3 / cores - decodingBytes) : CHUNK_BYTES, share / 16);
+        fileBytes = GUESSED_FILE_BYTES + sizes.mostStatsBytes();
+        // One file can be larger than a chunk.
+        bytesPerEncoder = Math.min(
+                budget.limitBytes(Use.PLAN),
+                (long) (Math.max(chunkBytes, fileBytes) * BYTES_HELD_PER_BYTE) + decodingBytes);
         mostEncoders = (int) Math.max(1, Math.min(2L * cores, share / 3 / bytesPerEncoder));
-        fileBytes = GUESSED_FILE_BYTES + (long) statsColumns * GUESSED_BYTES_PER_COLUMN;
+
         leastFileBytes = fileBytes / 3;
         memory = budget.reserve(Use.PLAN, "a scan plan", bytesPerEncoder);
     }

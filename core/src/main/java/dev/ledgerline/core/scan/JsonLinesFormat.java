@@ -3,6 +3,7 @@ package dev.ledgerline.core.scan;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
+import dev.ledgerline.core.action.RowSizes;
 import java.nio.ByteBuffer;
 
 record JsonLinesFormat(TableDefinition table, long version, boolean withStats) implements PlanFormat {
@@ -32,7 +33,7 @@ record JsonLinesFormat(TableDefinition table, long version, boolean withStats) i
     }
 
     @Override
-    public int statsColumns() {
-        return withStats ? table.leaves().size() : 0;
+    public RowSizes sizes() {
+        return withStats ? RowSizes.of(table) : RowSizes.NO_STATISTICS;
     }
 }

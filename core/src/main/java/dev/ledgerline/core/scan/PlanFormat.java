@@ -1,6 +1,7 @@
 package dev.ledgerline.core.scan;
 
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.action.RowSizes;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -24,8 +25,8 @@ public interface PlanFormat {
 
     ByteBuffer trailer(long files);
 
-    /** How many columns' statistics come with each file, for sizing chunks. */
-    int statsColumns();
+    /** What the statistics that come with each file cost, for sizing chunks. */
+    RowSizes sizes();
 
     /** Turns files into bytes. For one thread at a time. */
     interface Encoder {

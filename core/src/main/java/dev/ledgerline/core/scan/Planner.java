@@ -1,6 +1,7 @@
 package dev.ledgerline.core.scan;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.MaskedRun;
@@ -8,7 +9,10 @@ import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.scan.index.Section;
 import dev.ledgerline.core.store.Resources;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -23,10 +27,22 @@ public final class Planner implements AutoCloseable {
 
     final Workshop workshop;
     private final MemoryBudget budget;
+    private final ConditionMemory conditions;
 
     public Planner(Resources resources) {
         this.workshop = new Workshop(resources);
         this.budget = resources.memory();
+        this.conditions = new ConditionMemory(resources);
+    }
+
+    /** Parses SQL once there is memory for it, or is refused with {@code busy}. A caller may hold only one at a time. */
+    public HeldCondition parse(@Nullable String sql, TableDefinition table) {
+        return parse(Objects.requireNonNullElse(sql, ""), () -> Condition.parse(sql, table));
+    }
+
+    /** The same for a {@code text} in another language. */
+    public HeldCondition parse(String text, Supplier<Condition> parser) {
+        return conditions.hold(text, parser);
     }
 
     /** Reserves memory for the reply, or is refused with {@code busy}. Nothing is read before the first pull. */
@@ -74,7 +90,7 @@ public final class Planner implements AutoCloseable {
         }
     }
 
-    /** Ranges of about {@code filesPerSplit} files: at least one range, and at most {@link #MAX_SPLITS}. */
+    /** Ranges of about {@code filesPerSplit} files: at least one range, and at most {@link #MAX_SPLITS} or what memory holds. */
     public Splits splitEvery(List<MaskedRun> files, Condition condition, long filesPerSplit) {
         if (filesPerSplit < 1) {
             throw LedgerlineException.badRequest("filesPerSplit must be at least 1, not " + filesPerSplit + ".");
@@ -82,7 +98,8 @@ public final class Planner implements AutoCloseable {
         try (Pruner pruner = new Pruner(workshop, files, condition, KeyRange.ALL)) {
             Splitter splitter = new Splitter(pruner, budget);
             long planned = splitter.survey(splitCount(liveFiles(files), filesPerSplit));
-            return new Splits(planned, splitter.cut(splitCount(planned, filesPerSplit)));
+            return new Splits(
+                    planned, splitter.cut(Math.min(splitCount(planned, filesPerSplit), splitter.affordableRanges())));
         }
     }
 

@@ -43,7 +43,7 @@ public final class Scan implements AutoCloseable {
         this.pruner = pruner;
         this.format = format;
         this.staging = new Staging(workshop.resources.disk());
-        this.policy = new ChunkPolicy(workshop, format.statsColumns());
+        this.policy = new ChunkPolicy(workshop, format.sizes());
     }
 
     /**
@@ -148,8 +148,7 @@ public final class Scan implements AutoCloseable {
         List<Chunk> chunks = new ArrayList<>();
         for (Backlog.Piece piece : backlog.take(most, filesEach)) {
             PlanFormat.Encoder encoder = idleEncoders.isEmpty() ? format.newEncoder() : idleEncoders.remove();
-            FutureTask<ByteBuffer> bytes =
-                    new FutureTask<>(() -> encoder.encode(piece.open(format.statsColumns() > 0)));
+            FutureTask<ByteBuffer> bytes = new FutureTask<>(() -> encoder.encode(piece.open(policy.hasStatistics)));
             chunks.add(new Chunk(encoder, piece.files(), bytes));
         }
         return chunks;

@@ -70,6 +70,12 @@ final class Splitter {
         return thinned;
     }
 
+    /** After {@link #survey}: how many ranges' paths fit in half of the plans' memory. */
+    int affordableRanges() {
+        return (int)
+                Math.min(Integer.MAX_VALUE, budget.shareBytes(Use.PLAN) / 2 / (BYTES_PER_SAMPLE + longestPathBytes()));
+    }
+
     /** After {@link #survey}. With fewer files than ranges, some ranges are empty. */
     List<KeyRange> cut(int ranges) {
         try (Reservation memory = budget.reserve(Use.PLAN, "splitting a plan", 0)) {

@@ -1,7 +1,12 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.scan.KeyRange;
+import org.jspecify.annotations.Nullable;
 
-/** The files of one task: those of {@code view} in {@code range} that {@code condition} cannot rule out. */
-public record MergeTask(View view, Condition condition, KeyRange range) {}
+/**
+ * The files of one task: those of {@code view} in {@code range} that {@code where} cannot rule out.
+ *
+ * @param columns to read {@code where} by, which may name one that was added after the version of {@code view}
+ */
+public record MergeTask(View view, @Nullable String where, TableDefinition columns, KeyRange range) {}

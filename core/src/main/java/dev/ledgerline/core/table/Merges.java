@@ -6,13 +6,13 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.commit.CommitRequest;
-import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.MergeDesk;
 import dev.ledgerline.core.merge.MergeObjects;
 import dev.ledgerline.core.merge.MergePlan;
 import dev.ledgerline.core.merge.OpeningSearch;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.scan.HeldCondition;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.scan.Splits;
 import dev.ledgerline.core.sequence.TableLog;
@@ -21,6 +21,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -74,9 +75,11 @@ public final class Merges {
         TableState head = table.current();
         long readVersion = Objects.requireNonNullElse(request.readVersion(), head.version());
         table.versions().requireRetained(head, readVersion);
-        Condition where = Condition.parse(request.where(), head.definition());
-        Splits splits = planner.split(storage.open(table.at(head, readVersion).files()), where, request.tasks());
-        return new MergePlan(request, readVersion, splits.files(), splits.ranges());
+        try (HeldCondition where = planner.parse(request.where(), head.definition())) {
+            Splits splits = planner.split(
+                    storage.open(table.at(head, readVersion).files()), where.condition(), request.tasks());
+            return new MergePlan(request, readVersion, splits.files(), splits.ranges());
+        }
     }
 
     public MergeInfo get(String id) {
@@ -96,10 +99,20 @@ public final class Merges {
         return info(merge, new MergeObjects(storage, merge).plan(), List.of(), version);
     }
 
-    /** The open merges, oldest first. */
+    /** The open merges, oldest first. Each is read only when it is taken, since together they may not fit in memory. */
     public List<MergeInfo> list() {
-        return recovery.around(
-                () -> table.current().merges().stream().map(this::info).toList());
+        List<Entry.MergeOpened> open = recovery.around(() -> table.current().merges());
+        return new AbstractList<>() {
+            @Override
+            public MergeInfo get(int index) {
+                return recovery.around(() -> info(open.get(index)));
+            }
+
+            @Override
+            public int size() {
+                return open.size();
+            }
+        };
     }
 
     public MergeTask task(String id, int task) {
@@ -115,7 +128,8 @@ public final class Merges {
             View view = View.of(table.at(head, plan.readVersion()), storage);
             return work.apply(new MergeTask(
                     view,
-                    Condition.parse(plan.request().where(), head.definition()),
+                    plan.request().where(),
+                    head.definition(),
                     plan.tasks().get(task)));
         });
     }

@@ -9,6 +9,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.table.Inspector;
 import dev.ledgerline.core.table.Merges;
@@ -113,8 +114,14 @@ class StoredTablesTest {
             Merges merges = sample.table().merges();
             MergeInfo merge = merges.list().get(0);
             assertThat(merge.missingTasks()).containsExactly(1);
-            assertThat(Stream.of(merges.task(merge.id(), 0), merges.task(merge.id(), 1))
-                            .flatMap(task -> sample.plan(task.view(), task.condition(), task.range()).stream()))
+            assertThat(
+                            Stream.of(merges.task(merge.id(), 0), merges.task(merge.id(), 1))
+                                    .flatMap(task -> sample
+                                            .plan(
+                                                    task.view(),
+                                                    Condition.parse(task.where(), task.columns()),
+                                                    task.range())
+                                            .stream()))
                     .containsExactlyInAnyOrderElementsOf(linesAt(NEWEST).stream()
                             .filter(line -> line.contains("\"day\":\"2026-12-02\""))
                             .toList());

@@ -7,6 +7,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Model.Edit;
@@ -103,8 +104,11 @@ final class Merging {
                         .reading(
                                 id,
                                 task,
-                                part -> new TreeMap<>(
-                                        TableFixture.plan(ledger, part.view(), part.condition(), part.range()))))
+                                part -> new TreeMap<>(TableFixture.plan(
+                                        ledger,
+                                        part.view(),
+                                        Condition.parse(part.where(), part.columns()),
+                                        part.range()))))
                 .orElse(null);
         if (files == null) {
             return;

@@ -9,6 +9,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Model.Edit;
@@ -94,7 +95,8 @@ class MergeRulesTest {
         for (int k = 0; k < merge.tasks(); k++) {
             churn();
             MergeTask task = merges().task(merge.id(), k);
-            TableFixture.plan(fixture.ledger(), task.view(), task.condition(), task.range())
+            TableFixture.plan(
+                            fixture.ledger(), task.view(), Condition.parse(task.where(), task.columns()), task.range())
                     .forEach((path, size) -> assertThat(seen.put(path, size)).isNull());
         }
         assertThat(seen).isEqualTo(planned).hasSize((int) merge.files());

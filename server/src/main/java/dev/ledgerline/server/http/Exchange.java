@@ -6,20 +6,17 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.ServerTiming;
 import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Trace;
-import dev.ledgerline.core.scan.IndexPending;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.BufferBudget;
 import dev.ledgerline.server.admission.Caller;
 import dev.ledgerline.server.admission.Lane;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -44,8 +41,7 @@ public final class Exchange implements Caller {
     /** A reply this small goes into the socket's buffer at once. */
     private static final int UNCHARGED_REPLY_BYTES = 16 << 10;
 
-    /** Less than clients wait for a reply. */
-    private static final Duration LONGEST_POSTPONEMENT = Duration.ofSeconds(20);
+    private static final String LARGE = "Large";
 
     private final Traffic traffic;
     private final Request request;
@@ -59,6 +55,8 @@ public final class Exchange implements Caller {
     private final Deque<AutoCloseable> owned = new ArrayDeque<>();
     private final AtomicBoolean ended = new AtomicBoolean();
     private final long startNanos = System.nanoTime();
+    private final Steps steps = new Steps(this, startNanos);
+    private final ClientWatch clientWatch;
 
     private final Trace trace = new Trace(System::nanoTime);
     private String operation = "unknown";
@@ -77,11 +75,13 @@ public final class Exchange implements Caller {
         this.endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
         this.client = Objects.requireNonNullElse(Request.getRemoteAddr(request), "");
         this.body = new RequestBody(this, request, stall);
+        this.clientWatch = new ClientWatch(endPoint, () -> setHeader("Connection", "close"));
     }
 
     void bind(Router.Match match) {
         path = new Parameters(match.pathValues());
         query = Parameters.ofQuery(request, match.route().parameters());
+        steps.bind(match.route());
     }
 
     /** Names this request in metrics. */
@@ -97,7 +97,7 @@ public final class Exchange implements Caller {
 
     /** Keeps a request that takes seconds by its nature out of the latencies of its small kin. */
     public void countAsLarge() {
-        operation += "Large";
+        operation += operation.endsWith(LARGE) ? "" : LARGE;
     }
 
     public Parameters path() {
@@ -126,6 +126,14 @@ public final class Exchange implements Caller {
         return trace;
     }
 
+    public ClientWatch clientWatch() {
+        return clientWatch;
+    }
+
+    Steps steps() {
+        return steps;
+    }
+
     public Admission admission() {
         return traffic.admission();
     }
@@ -139,29 +147,11 @@ public final class Exchange implements Caller {
     }
 
     /**
-     * Runs a step that may block, once it has a place in {@code lane}. The place is given back when it returns. A step
-     * that throws {@link IndexPending} is run again later.
+     * Runs a step that may block, once it has a place in {@code lane}. The place is given back when it returns. It
+     * may be {@linkplain Steps run again later}.
      */
     public void runIn(Lane lane, Runnable step) {
-        trace.idleIn(Phase.QUEUE);
-        lane.enter(
-                this,
-                place -> resume(() -> {
-                    try (place) {
-                        step.run();
-                    } catch (IndexPending pending) {
-                        postpone(pending, () -> runIn(lane, step));
-                    }
-                }));
-    }
-
-    /** Waits with no place and no thread, so that plans on other columns go on, and the cores build the index. */
-    private void postpone(IndexPending pending, Runnable again) {
-        trace.idleIn(Phase.INDEX);
-        long leftNanos = LONGEST_POSTPONEMENT.toNanos() - (System.nanoTime() - startNanos);
-        var unused = pending.built()
-                .orTimeout(leftNanos, TimeUnit.NANOSECONDS)
-                .whenComplete((built, late) -> attempt(late == null ? again : () -> refuse(pending)));
+        steps.runIn(lane, step);
     }
 
     /** Reads the body as JSON, whatever its Content-Type, and runs a step with it. No body counts as {@code {}}. */
@@ -223,11 +213,16 @@ public final class Exchange implements Caller {
     }
 
     public void send(int status, String contentType, byte[] content) {
-        release();
-        if (content.length > UNCHARGED_REPLY_BYTES) {
-            BufferBudget.Account account = own(admission().replies().open(this));
-            account.charge(content.length);
+        BufferBudget.Account account = admission().replies().open(this);
+        if (content.length > UNCHARGED_REPLY_BYTES && !steps.isStream()) {
+            if (!steps.onlyReads() || failed) {
+                account.charge(content.length);
+            } else if (!account.tryCharge(content.length)) {
+                steps.requireStream();
+            }
         }
+        release();
+        own(account);
         begin(status, contentType, content.length);
         write(List.of(ByteBuffer.wrap(content)), true, this::end);
     }
@@ -287,6 +282,7 @@ public final class Exchange implements Caller {
     void end() {
         if (ended.compareAndSet(false, true)) {
             release();
+            steps.leaveStreams();
             if (!failed) {
                 traffic.observer().succeeded(operation, table(), trace);
             }
@@ -301,6 +297,7 @@ public final class Exchange implements Caller {
     private void abort(@Nullable Throwable cause) {
         if (ended.compareAndSet(false, true)) {
             release();
+            steps.leaveStreams();
             traffic.remove(this);
             completion.failed(new Request.Handler.AbortException(cause));
         }
@@ -340,14 +337,16 @@ public final class Exchange implements Caller {
 
     @Override
     public long stalledNanos() {
-        return stall.nanos();
+        return clientWatch.hasGone() ? Long.MAX_VALUE : stall.nanos();
     }
 
     @Override
     public void cutOff() {
-        stall.stop();
-        traffic.observer().cutOff();
-        endPoint.close();
+        if (!clientWatch.end()) {
+            stall.stop();
+            traffic.observer().cutOff();
+            endPoint.close();
+        }
     }
 
     @Override

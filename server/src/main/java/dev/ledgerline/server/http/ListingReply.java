@@ -1,7 +1,6 @@
 package dev.ledgerline.server.http;
 
 import dev.ledgerline.server.admission.BufferBudget;
-import dev.ledgerline.server.admission.Lane;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,24 +48,19 @@ public final class ListingReply {
     }
 
     private void start() {
-        listing.open(source -> collect(source, exchange.admission().smallReplyBytes()));
-        if (rest == null) {
-            sendWhatThereIs();
-            return;
+        Steps steps = exchange.steps();
+        try {
+            listing.open(source ->
+                    collect(source, steps.isStream() ? 0 : exchange.admission().smallReplyBytes()));
+            if (rest != null) {
+                exchange.countAsLarge();
+                steps.requireStream();
+            }
+        } catch (RuntimeException e) {
+            reset();
+            throw e;
         }
-        exchange.countAsLarge();
-        Lane streams = exchange.admission().streams();
-        Lane.Place place = streams.tryEnter(exchange);
-        if (place != null) {
-            exchange.own(place);
-            sendWhatThereIs();
-            return;
-        }
-        reset();
-        exchange.moveTo(streams, () -> {
-            listing.open(source -> collect(source, 0));
-            sendWhatThereIs();
-        });
+        sendWhatThereIs();
     }
 
     private void collect(Listing.Source source, int limitBytes) {

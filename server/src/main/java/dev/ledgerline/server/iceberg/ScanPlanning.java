@@ -13,6 +13,8 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.scan.HeldCondition;
+import dev.ledgerline.core.scan.Scan;
 import dev.ledgerline.core.scan.Selection;
 import dev.ledgerline.core.scan.Splits;
 import dev.ledgerline.core.store.Resources;
@@ -108,8 +110,10 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
     }
 
     private List<PlanTask> pages(View view, String filter, String columns, Reader reader) {
-        Condition condition = conditionOf(parse(filter), view);
-        Splits splits = ledger.planner().splitEvery(view.files(), condition, FILES_PER_PAGE);
+        Splits splits;
+        try (HeldCondition where = conditionOf(filter, view)) {
+            splits = ledger.planner().splitEvery(view.files(), where.condition(), FILES_PER_PAGE);
+        }
         int mostPages =
                 Math.max(1, TOKEN_LIST_BYTES / (2 * (filter.length() + columns.length()) + GUESSED_RANGE_BYTES));
         int rangesEach = (splits.ranges().size() + mostPages - 1) / mostPages;
@@ -130,7 +134,6 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
     }
 
     private void send(Exchange exchange, Table table, TableInfo newest, PlanTask page, String fields) {
-        JsonNode filter = parse(page.filter());
         ListingReply.send(
                 exchange,
                 MediaTypes.JSON,
@@ -138,29 +141,37 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                     if (!view.tableId().equals(page.tableId())) {
                         throw LedgerlineException.notFound("The table that this plan was made for has been dropped.");
                     }
-                    Condition condition = conditionOf(filter, view);
-                    // Before the reply begins, since one that breaks off could not say why.
-                    Queue<Selection> planned = new ConcurrentLinkedQueue<>();
-                    ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
-                    Map<RunId, RoaringBitmap> misplaced = new FileCheck(resources, newest)
-                            .requireReadable(
-                                    planned, page.selectedAmong(newest.schema().size()), page.reader());
-                    boolean withDeletes = page.reader() == Reader.LIKE_SPARK && !misplaced.isEmpty();
-                    TaskFormat format = new TaskFormat(
-                            fields,
-                            view.definition(),
-                            newest.location(),
-                            Residual.of(filter, view.definition()),
-                            misplaced,
-                            withDeletes ? EmptyDeletes.provide(table, newest) : null);
-                    reply.accept(new WithoutFirstComma(new ScanSource(
-                            table, ledger.planner().scan(view.files(), condition, page.range(), format))));
+                    reply.accept(new WithoutFirstComma(ScanSource.open(
+                            table,
+                            conditionOf(page.filter(), view),
+                            condition -> scan(table, newest, view, condition, page, fields))));
                     return view;
                 }));
     }
 
-    private static Condition conditionOf(JsonNode filter, View view) {
-        return Condition.of(IcebergFilter.translate(filter, view.definition()), view.definition());
+    private Scan scan(Table table, TableInfo newest, View view, Condition condition, PlanTask page, String fields) {
+        // Before the reply begins, since one that breaks off could not say why.
+        Queue<Selection> planned = new ConcurrentLinkedQueue<>();
+        ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
+        Map<RunId, RoaringBitmap> misplaced = new FileCheck(resources, newest)
+                .requireReadable(planned, page.selectedAmong(newest.schema().size()), page.reader());
+        boolean withDeletes = page.reader() == Reader.LIKE_SPARK && !misplaced.isEmpty();
+        TaskFormat format = new TaskFormat(
+                fields,
+                view.definition(),
+                newest.location(),
+                Residual.of(parse(page.filter()), view.definition()),
+                misplaced,
+                withDeletes ? EmptyDeletes.provide(table, newest) : null);
+        return ledger.planner().scan(view.files(), condition, page.range(), format);
+    }
+
+    private HeldCondition conditionOf(String filter, View view) {
+        return ledger.planner()
+                .parse(
+                        filter,
+                        () -> Condition.of(
+                                IcebergFilter.translate(parse(filter), view.definition()), view.definition()));
     }
 
     private static JsonNode parse(String json) {

@@ -7,6 +7,7 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.JsonBuffer;
+import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.action.ValueCodec;
 import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.EntryCursor;
@@ -50,8 +51,8 @@ final class TaskFormat implements PlanFormat {
     /** Iceberg's mark for a count that is not known. Engines then read the file to count its rows. */
     private static final long UNKNOWN_COUNT = -1;
 
-    /** What a scan allows for each column of statistics when it sizes its chunks. */
-    private static final int BYTES_PER_COLUMN = 150;
+    /** A scan allows for a shorter one when it sizes its chunks. */
+    private static final int LONG_RESIDUAL_BYTES = 150;
 
     private final String header;
     private final List<DataType> partitionTypes;
@@ -101,8 +102,8 @@ final class TaskFormat implements PlanFormat {
 
     /** A long residual weighs as statistics would. */
     @Override
-    public int statsColumns() {
-        return end.length / BYTES_PER_COLUMN;
+    public RowSizes sizes() {
+        return end.length < LONG_RESIDUAL_BYTES ? RowSizes.NO_STATISTICS : new RowSizes(end.length, 0);
     }
 
     private static byte[] folder(String location) {

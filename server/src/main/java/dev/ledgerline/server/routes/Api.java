@@ -1,6 +1,6 @@
 package dev.ledgerline.server.routes;
 
-import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Route;
@@ -11,9 +11,9 @@ import java.util.stream.Stream;
 public final class Api {
     private Api() {}
 
-    public static List<Route> routes(Ledger ledger, Cores cores, Admission lanes, VersionWatch watch) {
-        Tables tables = new Tables(ledger);
-        ChangeReceiver receiver = new ChangeReceiver(tables, cores, lanes);
+    public static List<Route> routes(Ledger ledger, Resources resources, Admission lanes, VersionWatch watch) {
+        Tables tables = new Tables(ledger, resources);
+        ChangeReceiver receiver = new ChangeReceiver(tables, resources.cores(), lanes);
         return Stream.of(
                         new CommitRoutes(tables, receiver, lanes).routes(),
                         new PlanRoutes(tables, lanes).routes(),

@@ -1,9 +1,17 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
+import dev.ledgerline.core.action.PathRules;
+import dev.ledgerline.core.action.RowSizes;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.Staging;
+import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.table.CommitView;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Listing;
@@ -11,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -18,41 +27,61 @@ import org.roaringbitmap.RoaringBitmap;
 final class CommitLines implements Listing.Source {
     private static final int PIECE_BYTES = 128 << 10;
 
-    /** Rows are decoded with all their statistics, so fewer go in a step when there are more columns. */
-    private static final int CELLS_PER_STEP = 16_384;
+    /** Statistics are decoded a block at a time, which only a long step repays. */
+    private static final int MOST_STEP_BYTES = 2 << 20;
+
+    private static final int MOST_STEP_ROWS = 512;
+
+    /** A path, and the fields around it. */
+    private static final int ENTRY_BYTES = PathRules.LONGEST_PATH_BYTES + 256;
+
+    /** The decoded rows, their text, and the slack of growing buffers. */
+    private static final int BYTES_HELD_PER_BYTE = 3;
 
     private final Table table;
-
     private final long lastVersion;
     private final boolean framed;
     private final JsonBuffer out = new JsonBuffer(4 << 10);
     private final Deque<CommitView> commits = new ArrayDeque<>();
     private final Deque<Unsent> runs = new ArrayDeque<>();
 
+    private final MemoryBudget budget;
+    private final Staging staging;
+
+    private @Nullable Columns columns;
     private long version;
     private int nextRow;
     private boolean ended;
 
-    private record Unsent(Run run, boolean adds, ActionWriter writer, int rowsPerStep) {}
+    private record Unsent(Run run, boolean adds) {}
 
-    private CommitLines(Table table, long afterVersion, long lastVersion, boolean framed) {
+    /** A writer for one definition, and its memory. */
+    private record Columns(TableDefinition definition, RowSizes sizes, ActionWriter writer, Reservation memory) {
+        static long bytesFor(RowSizes sizes, int rows) {
+            return sizes.emptyBatchBytes()
+                    + BYTES_HELD_PER_BYTE * (PIECE_BYTES + rows * (ENTRY_BYTES + sizes.mostStatsBytes()));
+        }
+    }
+
+    private CommitLines(Resources resources, Table table, long afterVersion, long lastVersion, boolean framed) {
+        this.budget = resources.memory();
+        this.staging = new Staging(resources.disk());
         this.table = table;
-
         this.version = afterVersion;
         this.lastVersion = lastVersion;
         this.framed = framed;
     }
 
-    static CommitLines actionsOf(Table table, long version) {
+    static CommitLines actionsOf(Resources resources, Table table, long version) {
         CommitView commit = table.commitAt(version);
-        CommitLines lines = new CommitLines(table, version, version, false);
+        CommitLines lines = new CommitLines(resources, table, version, version, false);
         lines.begin(commit);
         return lines;
     }
 
     /** Puts a commit line before each version's actions, and an end line after the last. */
-    static CommitLines feed(Table table, long afterVersion, long lastVersion) {
-        return new CommitLines(table, afterVersion, lastVersion, true);
+    static CommitLines feed(Resources resources, Table table, long afterVersion, long lastVersion) {
+        return new CommitLines(resources, table, afterVersion, lastVersion, true);
     }
 
     @Override
@@ -80,22 +109,45 @@ final class CommitLines implements Listing.Source {
     }
 
     private void begin(CommitView commit) {
-
         frame("commit", commit.info());
-        ActionWriter writer = new ActionWriter(commit.definition());
-        int rowsPerStep =
-                Math.min(512, CELLS_PER_STEP / commit.definition().leaves().size());
-        commit.adds().forEach(run -> runs.add(new Unsent(run, true, writer, rowsPerStep)));
-        commit.removes().forEach(run -> runs.add(new Unsent(run, false, writer, rowsPerStep)));
+        if (columns == null || !columns.definition.equals(commit.definition())) {
+            prepare(commit.definition());
+        }
+        commit.adds().forEach(run -> runs.add(new Unsent(run.through(staging), true)));
+        commit.removes().forEach(run -> runs.add(new Unsent(run, false)));
+    }
+
+    /** Waits for the memory of one row, holding none. */
+    private void prepare(TableDefinition definition) {
+        release();
+        RowSizes sizes = RowSizes.of(definition);
+        long bytes = Math.min(Columns.bytesFor(sizes, 1), budget.limitBytes(Use.PLAN));
+        columns = new Columns(
+                definition, sizes, new ActionWriter(definition), budget.reserve(Use.PLAN, "reading a commit", bytes));
+    }
+
+    /** As many of {@code wanted} rows as there is memory for now, and at least one. */
+    private int affordableRows(Columns current, int wanted) {
+        long stepBytes = Math.min(MOST_STEP_BYTES, budget.shareBytes(Use.PLAN) / 16);
+        int rows = (int)
+                Math.min(Math.min(wanted, MOST_STEP_ROWS), stepBytes / (ENTRY_BYTES + current.sizes.mostStatsBytes()));
+        for (; rows > 1; rows /= 2) {
+            long bytes = Columns.bytesFor(current.sizes, rows);
+            if (bytes <= current.memory.bytes() || current.memory.tryResize(bytes)) {
+                return rows;
+            }
+        }
+        return 1;
     }
 
     private void writeRows(Unsent unsent) {
-        int count = Math.min(unsent.rowsPerStep, unsent.run.rows() - nextRow);
+        Columns current = Objects.requireNonNull(columns);
+        int count = affordableRows(current, unsent.run.rows() - nextRow);
         RoaringBitmap rows = RoaringBitmap.bitmapOfRange(nextRow, (long) nextRow + count);
         if (unsent.adds) {
-            unsent.writer.committedAdds(unsent.run, rows, out);
+            current.writer.committedAdds(unsent.run, rows, out);
         } else {
-            unsent.writer.removes(unsent.run, rows, out);
+            current.writer.removes(unsent.run, rows, out);
         }
         nextRow += count;
         if (nextRow == unsent.run.rows()) {
@@ -111,6 +163,16 @@ final class CommitLines implements Listing.Source {
         }
     }
 
+    private void release() {
+        if (columns != null) {
+            columns.memory.close();
+            columns = null;
+        }
+    }
+
     @Override
-    public void close() {}
+    public void close() {
+        release();
+        staging.close();
+    }
 }

@@ -32,7 +32,9 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
         exchange.runIn(lanes.reads(), () -> {
             Table table = tables.open(exchange);
             ListingReply.send(
-                    exchange, MediaTypes.JSON_LINES, reader -> reader.accept(CommitLines.actionsOf(table, version)));
+                    exchange,
+                    MediaTypes.JSON_LINES,
+                    reader -> reader.accept(CommitLines.actionsOf(tables.resources(), table, version)));
         });
     }
 
@@ -71,6 +73,8 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
             throw LedgerlineException.notFound("There is no version " + last + ": the newest is " + newest + ".");
         }
         ListingReply.send(
-                exchange, MediaTypes.JSON_LINES, reader -> reader.accept(CommitLines.feed(table, from, last)));
+                exchange,
+                MediaTypes.JSON_LINES,
+                reader -> reader.accept(CommitLines.feed(tables.resources(), table, from, last)));
     }
 }

@@ -5,6 +5,8 @@ import dev.ledgerline.core.table.Merges;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
+import dev.ledgerline.server.http.ListingReply;
+import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
 import java.util.List;
@@ -39,7 +41,15 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private void list(Exchange exchange) {
         exchange.runIn(
                 lanes.reads(),
-                () -> exchange.sendJson(200, Map.of("merges", merges(exchange).list())));
+                () -> ListingReply.send(
+                        exchange,
+                        MediaTypes.JSON,
+                        reader -> reader.accept(new JsonList(
+                                "",
+                                "merges",
+                                merges(exchange).list().iterator(),
+                                tables.resources().cache(),
+                                0))));
     }
 
     private void describe(Exchange exchange) {
@@ -68,7 +78,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         exchange.runIn(lanes.tasks(), () -> {
             Table table = tables.open(exchange);
             reply.send(reader -> table.merges().reading(id(exchange), number, task -> {
-                reader.accept(reply.scan(table, task.view(), task.condition(), task.range()));
+                reader.accept(reply.scan(table, task.view(), task.where(), task.columns(), task.range()));
                 return task;
             }));
         });

@@ -1,6 +1,6 @@
 package dev.ledgerline.server.routes;
 
-import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.scan.KeyRange;
 import dev.ledgerline.core.scan.PlanFormat;
 import dev.ledgerline.core.scan.Planner;
@@ -11,6 +11,7 @@ import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.http.ListingReply;
 import dev.ledgerline.server.http.MediaTypes;
 import org.eclipse.jetty.http.HttpHeader;
+import org.jspecify.annotations.Nullable;
 
 /** A scan plan on its way out, in the format that the client accepts. */
 final class PlanReply {
@@ -31,11 +32,14 @@ final class PlanReply {
         ListingReply.send(exchange, arrow ? MediaTypes.ARROW : MediaTypes.JSON_LINES, listing);
     }
 
-    Listing.Source scan(Table table, View view, Condition condition, KeyRange range) {
+    Listing.Source scan(Table table, View view, @Nullable String where, TableDefinition columns, KeyRange range) {
         exchange.setHeader("Ledgerline-Version", view.version());
         PlanFormat format = arrow
                 ? PlanFormat.arrow(view.definition(), view.version(), stats)
                 : PlanFormat.jsonLines(view.definition(), view.version(), stats);
-        return new ScanSource(table, planner.scan(view.files(), condition, range, format));
+        return ScanSource.open(
+                table,
+                planner.parse(where, columns),
+                condition -> planner.scan(view.files(), condition, range, format));
     }
 }

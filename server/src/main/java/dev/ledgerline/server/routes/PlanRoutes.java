@@ -4,7 +4,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Split;
 import dev.ledgerline.api.SplitPlan;
-import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.scan.HeldCondition;
 import dev.ledgerline.core.scan.KeyRange;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.scan.Splits;
@@ -13,6 +13,9 @@ import dev.ledgerline.core.table.View;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.Lane;
 import dev.ledgerline.server.http.Exchange;
+import dev.ledgerline.server.http.Listing;
+import dev.ledgerline.server.http.ListingReply;
+import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.http.Parameters;
 import dev.ledgerline.server.http.RequestBody;
 import dev.ledgerline.server.http.Role;
@@ -80,7 +83,7 @@ record PlanRoutes(Tables tables, Admission lanes) {
         KeyRange range = new KeyRange(request.from(), request.to());
         PlanReply reply = new PlanReply(exchange, planner(), request.stats());
         reply.send(reader -> table.reading(request.at(), view -> {
-            reader.accept(reply.scan(table, view, Condition.parse(request.where(), view.definition()), range));
+            reader.accept(reply.scan(table, view, request.where(), view.definition(), range));
             return view;
         }));
     }
@@ -89,23 +92,37 @@ record PlanRoutes(Tables tables, Admission lanes) {
         exchange.runWithJson(lanes.heavy(), SplitRequest.class, request -> {
             int size = Objects.requireNonNullElse(request.filesPerSplit(), DEFAULT_FILES_PER_SPLIT);
             At at = new At(request.version(), request.timestamp());
-            exchange.sendJson(200, tables.open(exchange).reading(at, view -> split(view, request.where(), size)));
+            Table table = tables.open(exchange);
+            ListingReply.send(
+                    exchange,
+                    MediaTypes.JSON,
+                    reader -> reader.accept(table.reading(at, view -> split(view, request.where(), size))));
         });
     }
 
-    private SplitPlan split(View view, @Nullable String where, int filesPerSplit) {
-        Splits splits = planner().splitEvery(view.files(), Condition.parse(where, view.definition()), filesPerSplit);
-        List<Split> ranges = splits.ranges().stream()
-                .map(range -> new Split(range.from(), range.to()))
-                .toList();
-        return new SplitPlan(view.version(), splits.files(), ranges);
+    /** A {@link SplitPlan}. */
+    private Listing.Source split(View view, @Nullable String sql, int filesPerSplit) {
+        Splits splits;
+        try (HeldCondition where = planner().parse(sql, view.definition())) {
+            splits = planner().splitEvery(view.files(), where.condition(), filesPerSplit);
+        }
+        return new JsonList(
+                "\"version\":" + view.version() + ",\"files\":" + splits.files() + ",",
+                "splits",
+                splits.ranges().stream()
+                        .map(range -> new Split(range.from(), range.to()))
+                        .iterator(),
+                tables.resources().cache(),
+                splits.retainedBytes());
     }
 
     private void explain(Exchange exchange) {
         exchange.runWithJson(lanes.heavy(), ExplainRequest.class, request -> {
             Object explanation = tables.open(exchange).reading(new At(request.version(), request.timestamp()), view -> {
                 exchange.setHeader("Ledgerline-Version", view.version());
-                return planner().explain(view.files(), Condition.parse(request.where(), view.definition()));
+                try (HeldCondition where = planner().parse(request.where(), view.definition())) {
+                    return planner().explain(view.files(), where.condition());
+                }
             });
             exchange.sendJson(200, explanation);
         });

@@ -1,16 +1,27 @@
 package dev.ledgerline.server.routes;
 
+import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.scan.HeldCondition;
 import dev.ledgerline.core.scan.Scan;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Listing;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A scan of a table as the source of a reply. */
-public record ScanSource(Table table, Scan scan) implements Listing.Source {
-    public ScanSource {
-        scan.allowPostponing();
+public record ScanSource(Table table, HeldCondition where, Scan scan) implements Listing.Source {
+    /** Takes {@code where} over, and closes it if the scan cannot start. */
+    public static ScanSource open(Table table, HeldCondition where, Function<Condition, Scan> start) {
+        try {
+            Scan scan = start.apply(where.condition());
+            scan.allowPostponing();
+            return new ScanSource(table, where, scan);
+        } catch (RuntimeException e) {
+            where.close();
+            throw e;
+        }
     }
 
     @Override
@@ -28,6 +39,8 @@ public record ScanSource(Table table, Scan scan) implements Listing.Source {
 
     @Override
     public void close() {
-        scan.close();
+        try (where) {
+            scan.close();
+        }
     }
 }

@@ -1,13 +1,14 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Exchange;
 import java.util.Map;
 
 /** What every route under /v1/tables/{table} does alike. */
-record Tables(Ledger ledger) {
+record Tables(Ledger ledger, Resources resources) {
     private static final String ID = "Ledgerline-Table-Id";
 
     /** Opens the request's table, which may block. A request that names an id never reaches another table. */

@@ -23,8 +23,8 @@ class CommitLinesTest {
         try (Resources resources = Resources.temporary(128 << 20, 128 << 20);
                 Ledger ledger = Ledger.embedded(Stores.open(folder.toString()), resources)) {
             Table table = withOneCommit(ledger);
-            CommitLines feed = CommitLines.feed(table, 0, 1);
-            assertThat(CommitLines.feed(table, 0, 1).next()).isNotNull();
+            CommitLines feed = CommitLines.feed(resources, table, 0, 1);
+            assertThat(CommitLines.feed(resources, table, 0, 1).next()).isNotNull();
 
             table.drop();
             withOneCommit(ledger);
