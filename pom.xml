@@ -33,6 +33,7 @@
   </modules>
 
   <properties>
+    <httpcore.version>5.4.4</httpcore.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <slf4j.version>2.0.20</slf4j.version>

@@ -18,7 +18,7 @@
     <dependency>
       <groupId>org.apache.httpcomponents.core5</groupId>
       <artifactId>httpcore5</artifactId>
-      <version>5.4.4</version>
+      <version>${httpcore.version}</version>
     </dependency>
   </dependencies>
 </project>

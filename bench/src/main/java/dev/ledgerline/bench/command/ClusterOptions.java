@@ -1,10 +1,13 @@
 package dev.ledgerline.bench.command;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.bench.relay.Profile;
 import dev.ledgerline.bench.rig.ClusterSettings;
 import dev.ledgerline.bench.rig.CpuSet;
 import dev.ledgerline.command.ByteSize;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -13,8 +16,14 @@ public final class ClusterOptions {
     private static final int MOST_COORDINATORS = 8;
     private static final long LEAST_MEMORY_BYTES = 256L << 20;
 
-    @Option(names = "--coordinators", paramLabel = "N", description = "From 1 to 8 (default: ${DEFAULT-VALUE}).")
-    private int coordinators = 1;
+    @Option(names = "--coordinators", paramLabel = "N", description = "From 1 to 8 (default: 1, or 3 with a relay).")
+    private @Nullable Integer count;
+
+    @Option(
+            names = "--launcher",
+            paramLabel = "SCRIPT",
+            description = "The `ledgerline` script of another build, to run the coordinators and to write a new table.")
+    private @Nullable Path launcher;
 
     @Option(
             names = "--coordinator-memory",
@@ -47,6 +56,15 @@ public final class ClusterOptions {
     private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
     public ClusterSettings settings() {
+        return settings(Profile.DIRECTORY);
+    }
+
+    ClusterSettings settings(Profile profile) {
+        int coordinators = count != null ? count : profile == Profile.DIRECTORY ? 1 : 3;
+        if (launcher != null && !(Files.isRegularFile(launcher) && Files.isExecutable(launcher))) {
+            throw LedgerlineException.badRequest(
+                    "--launcher must name a `ledgerline` script, which " + launcher + " is not.");
+        }
         if (coordinators < 1 || coordinators > MOST_COORDINATORS) {
             throw LedgerlineException.badRequest("--coordinators must be from 1 to " + MOST_COORDINATORS + ".");
         }
@@ -54,7 +72,14 @@ public final class ClusterOptions {
             throw LedgerlineException.badRequest("--coordinator-memory must be 256MiB or more.");
         }
         CpuSet pinned = cores == null ? CpuSet.forCoordinators(coordinators) : CpuSet.parse(cores);
-        return new ClusterSettings(coordinators, memoryBytes, spillCapBytes, pinned, cold);
+        return new ClusterSettings(
+                coordinators,
+                memoryBytes,
+                spillCapBytes,
+                pinned,
+                cold,
+                launcher == null ? null : launcher.toAbsolutePath(),
+                List.of());
     }
 
     public Path scratch() {

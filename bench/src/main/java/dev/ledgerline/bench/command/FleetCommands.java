@@ -13,6 +13,7 @@ import dev.ledgerline.bench.load.Fleet;
 import dev.ledgerline.bench.load.LoadGenerator;
 import dev.ledgerline.bench.load.Session;
 import dev.ledgerline.bench.load.Shard;
+import dev.ledgerline.bench.relay.Profile;
 import dev.ledgerline.bench.rig.Workspace;
 import dev.ledgerline.bench.synth.Inventory;
 import dev.ledgerline.client.LedgerlineClient;
@@ -152,6 +153,11 @@ final class FleetCommands {
                 description = "Go by this `bench clock` instead of the machine's.")
         private @Nullable InetSocketAddress clock;
 
+        @Option(
+                names = "--profile",
+                description = "The store whose targets apply: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+        private Profile profile = Profile.DIRECTORY;
+
         @Mixin
         private LoadOptions load = new LoadOptions(LoadCommands.MAIN_JOB);
 
@@ -166,8 +172,8 @@ final class FleetCommands {
                         "The report needs both runs' histories. Give --history a new name.");
             }
             History.Header earlier = after == null ? null : History.read(after).header();
-            try (Session session =
-                    new Session(coordinators.urls(), table, load.settings(), earlier, coordinators.retryFor())) {
+            try (Session session = new Session(
+                    coordinators.urls(), table, load.settings().on(profile), earlier, coordinators.retryFor())) {
                 Instant start = startAt == null ? Instant.now().plusSeconds(1) : Instant.ofEpochSecond(startAt);
                 if (earlier == null) {
                     Baseline.require(session.table());
@@ -246,7 +252,7 @@ final class FleetCommands {
             report.printFigures(out());
             (asked.isEmpty() ? Window.aroundMerges(history) : asked)
                     .forEach(window -> report.printWindow(window, out()));
-            faults.forEach(second -> new Recovery(history).print(Math.round(second * 1e6), out()));
+            faults.forEach(second -> new Recovery(history).print("Fault", Math.round(second * 1e6), out()));
             if (timeline != null) {
                 Lines.toFile(timeline, report::printTimeline);
             }

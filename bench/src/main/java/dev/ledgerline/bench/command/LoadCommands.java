@@ -1,14 +1,19 @@
 package dev.ledgerline.bench.command;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.bench.history.LoadSettings;
 import dev.ledgerline.bench.history.LoadSettings.Removals;
 import dev.ledgerline.bench.parts.Drift;
 import dev.ledgerline.bench.parts.Job;
 import dev.ledgerline.bench.rig.ClusterSettings;
+import dev.ledgerline.bench.rig.Fault;
 import dev.ledgerline.bench.rig.Workspace;
 import dev.ledgerline.command.Period;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,11 +32,36 @@ final class LoadCommands {
         @Option(
                 names = "--output",
                 paramLabel = "DIR",
-                description = "Where to write latency.csv, resources.csv, history.jsonl and coordinators.log.")
+                description = "Where to write latency.csv, resources.csv, history.jsonl and the logs.")
         private @Nullable Path output;
+
+        @Option(
+                names = "--fault",
+                paramLabel = "HARM:WHOM@SECOND[-SECOND]",
+                description =
+                        "kill, freeze or cut-off the sequencer or a follower, as in kill:sequencer@165. Repeatable.")
+        private List<String> faults = new ArrayList<>();
 
         Load(LoadSettings defaults) {
             this.load = new LoadOptions(defaults);
+        }
+
+        @Override
+        final ClusterSettings complete(ClusterSettings settings) {
+            List<Fault> parsed = faults.stream().map(Fault::parse).toList();
+            Duration total = load.settings().total();
+            if (parsed.stream()
+                    .anyMatch(fault -> Objects.requireNonNullElse(fault.until(), fault.at())
+                                    .compareTo(total)
+                            > 0)) {
+                throw LedgerlineException.badRequest(
+                        "A --fault must lie within the run's " + total.toSeconds() + " s.");
+            }
+            if (settings.coordinators() == 1
+                    && parsed.stream().anyMatch(fault -> !fault.hitsSequencer() || fault.until() == null)) {
+                throw LedgerlineException.badRequest("This --fault needs --coordinators 2 or more.");
+            }
+            return settings.withFaults(parsed);
         }
 
         final Job.Outcome runLoad(Workspace workspace, ClusterSettings settings) {
@@ -62,6 +92,13 @@ final class LoadCommands {
     static final class Commits extends Load {
         Commits() {
             super(LoadSettings.commitsOnly(Duration.ofSeconds(15), Duration.ofSeconds(30), Removals.USUAL));
+        }
+    }
+
+    @Command(name = "overload", description = "A multiple of the load for a while, and how much is answered in time.")
+    static final class Overload extends Load {
+        Overload() {
+            super(LoadSettings.overloaded());
         }
     }
 

@@ -2,6 +2,7 @@ package dev.ledgerline.bench.command;
 
 import dev.ledgerline.bench.history.LoadSettings;
 import dev.ledgerline.bench.history.LoadSettings.Removals;
+import dev.ledgerline.bench.relay.Profile;
 import dev.ledgerline.command.Period;
 import java.time.Duration;
 import picocli.CommandLine.Option;
@@ -67,7 +68,15 @@ final class LoadOptions {
     @Option(names = "--upload", description = "Hand in results as JSON instead of as runs in the store.")
     private boolean upload;
 
+    @Option(
+            names = "--overload",
+            paramLabel = "TIMES",
+            description =
+                    "Multiply every rate for the middle third, with clients that give up after 2 s; 0 is off" + DEFAULT)
+    private double overload;
+
     LoadOptions(LoadSettings defaults) {
+        overload = defaults.overload();
         warmUp = defaults.warmUp();
         duration = defaults.duration();
         writers = defaults.writers();
@@ -98,6 +107,8 @@ final class LoadOptions {
                 merges,
                 mergeFiles,
                 mergeTasks,
-                upload);
+                upload,
+                Profile.DIRECTORY,
+                overload);
     }
 }

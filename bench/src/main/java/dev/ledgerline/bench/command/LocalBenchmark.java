@@ -17,10 +17,15 @@ abstract class LocalBenchmark extends ReportingCommand {
     /** Returns the exit status. */
     abstract int run(Workspace workspace, ClusterSettings settings);
 
+    /** Adds what the command's own options say, before any table is written. */
+    ClusterSettings complete(ClusterSettings settings) {
+        return settings;
+    }
+
     @Override
     public final Integer call() {
-        ClusterSettings settings = cluster.settings();
-        try (Workspace workspace = table.open(cluster.scratch())) {
+        ClusterSettings settings = complete(cluster.settings(table.profile()));
+        try (Workspace workspace = table.open(cluster.scratch(), settings)) {
             return run(workspace, settings);
         }
     }

@@ -1,6 +1,10 @@
 package dev.ledgerline.bench.command;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.bench.model.TableSpec;
+import dev.ledgerline.bench.relay.Profile;
+import dev.ledgerline.bench.rig.ClusterSettings;
+import dev.ledgerline.bench.rig.RelayedStore;
 import dev.ledgerline.bench.rig.Workspace;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +39,44 @@ final class TableOptions {
     @Mixin
     private ShapeOptions shape = new ShapeOptions();
 
+    @Option(
+            names = "--profile",
+            description = "directory, or MinIO behind a relay: distant or narrow (default: ${DEFAULT-VALUE}).")
+    private Profile profile = Profile.DIRECTORY;
+
+    @Option(
+            names = "--keep",
+            paramLabel = "DIR",
+            description = "With a relay: write the table here once, and run on hard-linked copies of it.")
+    private @Nullable Path keep;
+
+    @Option(names = "--minio", paramLabel = "PROGRAM", description = "MinIO (default: `minio` on the PATH).")
+    private @Nullable Path minio;
+
+    @Option(names = "--relay-seed", paramLabel = "S", description = "Decides its delays (default: ${DEFAULT-VALUE}).")
+    private long relaySeed = 1;
+
+    Profile profile() {
+        return profile;
+    }
+
     /** The caller closes it. */
-    Workspace open(Path scratch) {
+    Workspace open(Path scratch, ClusterSettings cluster) {
+        TableSpec spec = shape.spec(files == null ? DEFAULT_FILES : files);
+        if (profile != Profile.DIRECTORY) {
+            if (store != null || inPlace) {
+                throw LedgerlineException.badRequest("--profile " + profile
+                        + " starts a store of its own. Use --keep in place of --store and --in-place.");
+            }
+            RelayedStore.Settings relay = new RelayedStore.Settings(profile, relaySeed, minio, keep);
+            return Workspace.relayed(scratch, relay, keep != null && files == null ? null : spec, cluster);
+        }
+        if (keep != null) {
+            throw LedgerlineException.badRequest(
+                    "--keep needs --profile distant or narrow. Keep a table in a directory with `synth` and --store.");
+        }
         if (store == null) {
-            return Workspace.synthesized(scratch, shape.spec(files == null ? DEFAULT_FILES : files));
+            return Workspace.synthesized(scratch, spec, cluster.launcher());
         }
         if (files != null) {
             throw LedgerlineException.badRequest(

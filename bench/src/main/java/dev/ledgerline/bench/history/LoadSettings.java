@@ -2,7 +2,9 @@ package dev.ledgerline.bench.history;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.bench.model.TableSpec;
+import dev.ledgerline.bench.relay.Profile;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.stream.DoubleStream;
 
 /**
@@ -13,6 +15,8 @@ import java.util.stream.DoubleStream;
  * @param arrow whether large plans are read as Arrow instead of JSON
  * @param mergeFiles 0 is the main job's share of the table
  * @param upload whether merge results are sent as JSON instead of written to the store as runs
+ * @param profile the store, which decides the targets
+ * @param overload 0, or the multiple of every rate in the middle third of the measured time; clients then give up
  */
 public record LoadSettings(
         Duration warmUp,
@@ -29,7 +33,9 @@ public record LoadSettings(
         int merges,
         long mergeFiles,
         int mergeTasks,
-        boolean upload) {
+        boolean upload,
+        Profile profile,
+        double overload) {
 
     /** What commits remove. */
     public enum Removals {
@@ -40,7 +46,11 @@ public record LoadSettings(
         STEADY
     }
 
+    /** How long clients wait in a run with an overload. */
+    public static final Duration PATIENCE = Duration.ofSeconds(2);
+
     private static final int WORKERS = 300;
+    private static final int MOST_OVERLOAD = 1_000;
 
     public LoadSettings {
         boolean ratesAreSound = commitRate >= 0
@@ -54,6 +64,49 @@ public record LoadSettings(
         if (writers < 1 || filesPerCommit < 1 || mergeTasks < 1) {
             throw LedgerlineException.badRequest("--writers, --files-per-commit and --merge-tasks must be 1 or more.");
         }
+        if (overload != 0
+                && !(overload >= 1 && overload <= MOST_OVERLOAD && Double.isFinite(commitRate + smallPlanRate))) {
+            throw LedgerlineException.badRequest(
+                    "--overload must be from 1 to " + MOST_OVERLOAD + ", and needs finite rates.");
+        }
+        profile = Objects.requireNonNullElse(profile, Profile.DIRECTORY); // Older histories name none.
+    }
+
+    /** On a directory, with no overload. */
+    public LoadSettings(
+            Duration warmUp,
+            Duration duration,
+            int writers,
+            double commitRate,
+            int filesPerCommit,
+            Removals removals,
+            double smallPlanRate,
+            double hourPlanRate,
+            double dayPlanRate,
+            double auditRate,
+            boolean arrow,
+            int merges,
+            long mergeFiles,
+            int mergeTasks,
+            boolean upload) {
+        this(
+                warmUp,
+                duration,
+                writers,
+                commitRate,
+                filesPerCommit,
+                removals,
+                smallPlanRate,
+                hourPlanRate,
+                dayPlanRate,
+                auditRate,
+                arrow,
+                merges,
+                mergeFiles,
+                mergeTasks,
+                upload,
+                Profile.DIRECTORY,
+                0);
     }
 
     public static LoadSettings mainJob(Duration warmUp, Duration duration) {
@@ -111,7 +164,20 @@ public record LoadSettings(
                 Duration.ZERO, Duration.ZERO, 1, 0, filesPerCommit, Removals.NONE, 0, 0, 0, 0, false, 0, 0, 1, false);
     }
 
+    /** The main job without its merge, and at three times its rates for a while. */
+    public static LoadSettings overloaded() {
+        return mainJob(Duration.ofSeconds(30), Duration.ofSeconds(45)).with(0, WORKERS, Profile.DIRECTORY, 3);
+    }
+
     public LoadSettings withMergeTasks(int tasks) {
+        return with(merges, tasks, profile, overload);
+    }
+
+    public LoadSettings on(Profile store) {
+        return with(merges, mergeTasks, store, overload);
+    }
+
+    private LoadSettings with(int merges, int mergeTasks, Profile profile, double overload) {
         return new LoadSettings(
                 warmUp,
                 duration,
@@ -126,12 +192,35 @@ public record LoadSettings(
                 arrow,
                 merges,
                 mergeFiles,
-                tasks,
-                upload);
+                mergeTasks,
+                upload,
+                profile,
+                overload);
     }
 
     public Duration total() {
         return warmUp.plus(duration);
+    }
+
+    /** The moment when so many thirds of the measured time have passed. */
+    public Duration afterThirds(int thirds) {
+        return warmUp.plus(duration.multipliedBy(thirds).dividedBy(3));
+    }
+
+    public boolean hasOverload() {
+        return overload > 0;
+    }
+
+    /** How long all the run's requests would take to fall due at the plain rates. */
+    public double plainSeconds() {
+        return total().toMillis() / 1e3 + (Math.max(1, overload) - 1) * duration.toMillis() / 3e3;
+    }
+
+    /** When a request is due that would be due at {@code plainSecond} if there were no overload. */
+    public long dueMicros(double plainSecond) {
+        double multiple = Math.max(1, overload);
+        double intoOverload = Math.max(0, plainSecond - afterThirds(1).toMillis() / 1e3) / multiple;
+        return (long) ((plainSecond - (multiple - 1) * Math.min(intoOverload, duration.toMillis() / 3e3)) * 1e6);
     }
 
     public long mergeFilesIn(TableSpec table) {

@@ -3,6 +3,7 @@ package dev.ledgerline.bench.history;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ledgerline.bench.model.Fingerprint;
 import dev.ledgerline.bench.model.Query;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param version -1 if there was no answer; but for a write that gave up, what its repeat after the load was told
  * @param refusals how often it was refused or lost, and sent again
  * @param failure why it ended without an answer
+ * @param phaseMicros the parts of its wait that have a known cause; see {@link Breakdown}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Observation(
@@ -30,7 +32,37 @@ public record Observation(
         long version,
         @Nullable Fingerprint answer,
         int refusals,
-        @Nullable String failure) {
+        @Nullable String failure,
+        @Nullable Map<String, Long> phaseMicros) {
+    /** The failure of a request whose client lost patience in an overload. It is counted, and does not fail the run. */
+    public static final String ABANDONED = "abandoned";
+
+    public Observation(
+            RequestClass type,
+            long number,
+            @Nullable Query query,
+            long dueMicros,
+            long waitMicros,
+            long firstFileMicros,
+            long floor,
+            long version,
+            @Nullable Fingerprint answer,
+            int refusals,
+            @Nullable String failure) {
+        this(
+                type,
+                number,
+                query,
+                dueMicros,
+                waitMicros,
+                firstFileMicros,
+                floor,
+                version,
+                answer,
+                refusals,
+                failure,
+                null);
+    }
 
     public long endMicros() {
         return dueMicros + waitMicros;
@@ -45,7 +77,7 @@ public record Observation(
     }
 
     boolean isUnanswered() {
-        return !succeeded() && !type.isProbe();
+        return !succeeded() && !type.isProbe() && !ABANDONED.equals(failure);
     }
 
     /** Whether this is a write whose version is known, from its own answer or from its repeat's. */
@@ -65,6 +97,7 @@ public record Observation(
                 repeatsVersion,
                 answer,
                 refusals,
-                failure);
+                failure,
+                phaseMicros);
     }
 }

@@ -58,11 +58,19 @@ public final class Recovery {
         this.targets = Targets.of(history);
     }
 
-    public void print(long faultMicros, PrintWriter out) {
+    /** The {@code event} is what happened at {@code faultMicros}. */
+    public void print(String event, long faultMicros, PrintWriter out) {
         out.println();
-        Lines.print(out, "Fault at second %.1f", faultMicros / 1e6);
+        Lines.print(out, "%s at second %.1f", event, faultMicros / 1e6);
         print("Commits", type -> type == RequestClass.COMMIT, targets.commitMillis(), faultMicros, out);
         print("Small plans", RequestClass::isSmallPlan, targets.smallPlanMillis(), faultMicros, out);
+        Window around = new Window("", faultMicros - AT_ONCE_MICROS, faultMicros + LASTING_MICROS);
+        history.observations().stream()
+                .filter(seen -> seen.type().isSmallPlan() && around.holds(seen))
+                .mapToLong(Observation::waitMicros)
+                .max()
+                .ifPresent(longest ->
+                        Lines.print(out, "Slowest small plan from 1 s before to 10 s after: %.1f ms", longest / 1e3));
     }
 
     private void print(

@@ -46,7 +46,6 @@ public final class Report {
             print(out, "Commits acknowledged: %,.0f a second", commitsPerSecond());
         }
         printLongestPauses(Window.measured(history), out);
-        Targets.of(history).printIfRemote(out);
         if (Double.isInfinite(load.smallPlanRate())) {
             printSmallPlanRate(out);
         }
@@ -60,14 +59,24 @@ public final class Report {
                     merge.planSeconds(),
                     merge.commitSeconds());
         }
+        Breakdown.print(measured, 1, out);
+        Breakdown.print(measured, 100, out);
+        if (load.hasOverload()) {
+            new Goodput(history).print(out);
+            new Recovery(history)
+                    .print("The overload ended", load.afterThirds(2).toMillis() * 1_000, out);
+        }
+        new Scorecard(history, measured, commitsPerSecond()).print(out);
     }
 
     /** The waits of the requests that were due in the window. */
     public void printWindow(Window window, PrintWriter out) {
         out.println();
         print(out, "%s", window);
-        printClasses(byClass(window.dueIn(history)), out);
+        Map<RequestClass, List<Observation>> due = byClass(window.dueIn(history));
+        printClasses(due, out);
         printLongestPauses(window, out);
+        Breakdown.print(due, 1, out);
     }
 
     /** Checks every answer, prints the verdict, and returns whether all is well. */
@@ -89,7 +98,7 @@ public final class Report {
 
     private boolean printVerdict(PrintWriter out, List<String> problems) {
         long requests = history.observations().stream()
-                .filter(seen -> !seen.type().isProbe())
+                .filter(seen -> !seen.type().isProbe() && !Observation.ABANDONED.equals(seen.failure()))
                 .count();
         if (problems.isEmpty()) {
             print(out, "All %,d answers are right.", requests);

@@ -28,8 +28,13 @@ public enum RequestClass {
         return compareTo(DAY_AND_COLUMN) <= 0;
     }
 
+    /** Whether its client gives up in a run with an overload. The others take seconds at the best of times. */
+    public boolean isImpatient() {
+        return compareTo(COMMIT) <= 0 && this != WHOLE_DAY;
+    }
+
     /** Whether this measures the setting, and asks nothing of Ledgerline. */
-    boolean isProbe() {
+    public boolean isProbe() {
         return compareTo(STORE_GET) >= 0;
     }
 

@@ -45,9 +45,13 @@ public record Window(String name, long fromMicros, long toMicros) {
                 .toList();
     }
 
+    boolean holds(Observation seen) {
+        return seen.dueMicros() >= fromMicros && seen.dueMicros() < toMicros;
+    }
+
     List<Observation> dueIn(History history) {
         return history.observations().stream()
-                .filter(seen -> seen.dueMicros() >= fromMicros && seen.dueMicros() < toMicros)
+                .filter(this::holds)
                 .filter(seen -> seen.type() != RequestClass.FINAL_CHECK && seen.type() != RequestClass.CLOCK)
                 .toList();
     }

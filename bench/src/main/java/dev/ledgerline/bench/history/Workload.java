@@ -65,7 +65,7 @@ public final class Workload {
 
     /** Each writer commits once in each period, so the last period may leave some numbers below this unused. */
     public long endCommit() {
-        double periods = settings.total().toMillis() / 1e3 * settings.commitRate() / settings.writers();
+        double periods = settings.plainSeconds() * settings.commitRate() / settings.writers();
         return firstCommit + (long) Math.ceil(periods) * settings.writers();
     }
 

@@ -122,9 +122,9 @@ final class Analysts {
 
     private void ask(double firstSecond, DoubleSupplier gapSeconds, SplittableRandom random, Question question) {
         Deque<Future<?>> asked = new ArrayDeque<>();
-        double endSecond = settings.total().toMillis() / 1e3;
+        double endSecond = settings.plainSeconds();
         for (double second = firstSecond; second < endSecond; second += gapSeconds.getAsDouble()) {
-            long dueMicros = (long) (second * 1e6);
+            long dueMicros = settings.dueMicros(second);
             RandomGenerator own = random.split();
             session.sleepUntil(dueMicros);
             asked.add(threads.run(() -> question.ask(own, dueMicros)));

@@ -53,8 +53,7 @@ final class Merges {
     }
 
     private void merge(int index) {
-        long dueMicros =
-                settings.warmUp().plus(settings.duration().dividedBy(3)).toMillis() * 1_000;
+        long dueMicros = settings.afterThirds(1).toMillis() * 1_000;
         session.sleepUntil(dueMicros);
         (fleet.leads() ? open(index, dueMicros) : find(index)).ifPresent(merge -> {
             carryOut(index, merge, ownTasks());

@@ -25,14 +25,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +46,9 @@ public final class Session implements AutoCloseable {
         Answer send() throws IOException;
     }
 
-    /** The client retries on the caller's thread. */
-    private static final ThreadLocal<int[]> RETRIES = ThreadLocal.withInitial(() -> new int[1]);
-
     private static final Duration RETRY_FOR = Duration.ofSeconds(60);
     private static final Duration SETTLE_FOR = Duration.ofMinutes(3);
+    private static final int SETTLERS = 64;
 
     private final String coordinators;
     private final Duration retryFor;
@@ -101,9 +100,8 @@ public final class Session implements AutoCloseable {
 
     /** A client with connections of its own. The caller closes it. */
     LedgerlineClient connect() {
-        return LedgerlineClient.builder(coordinators)
+        return Attempts.listenTo(LedgerlineClient.builder(coordinators))
                 .retryFor(retryFor)
-                .onSetback(cause -> RETRIES.get()[0]++)
                 .connect();
     }
 
@@ -229,18 +227,24 @@ public final class Session implements AutoCloseable {
         if (gaveUp.isEmpty()) {
             return;
         }
-        Map<Observation, Long> versions = new HashMap<>();
+        Map<Observation, Long> versions = new ConcurrentHashMap<>();
+        List<Observation> writes = List.copyOf(gaveUp.keySet());
+        AtomicBoolean clusterIsGone = new AtomicBoolean();
         try (LedgerlineClient patient =
                 LedgerlineClient.builder(coordinators).retryFor(SETTLE_FOR).connect()) {
-            for (var write : gaveUp.entrySet()) {
+            Threads.forEach("settle", SETTLERS, writes.size(), index -> {
+                ToLongFunction<TableClient> write = Objects.requireNonNull(gaveUp.get(writes.get(index)));
                 try {
-                    versions.put(write.getKey(), write.getValue().applyAsLong(patient.table(table.name())));
+                    // Without a cluster, the history is worth more than further waiting.
+                    if (!clusterIsGone.get()) {
+                        versions.put(writes.get(index), write.applyAsLong(patient.table(table.name())));
+                    }
                 } catch (LedgerlineException e) {
                     if (e.code() == ErrorCode.BUSY || e.code() == ErrorCode.OUTCOME_UNKNOWN) {
-                        break; // The cluster is gone, and the history is worth more than further waiting.
+                        clusterIsGone.set(true);
                     }
                 }
-            }
+            });
         }
         gaveUp.clear();
         observations.removeIf(versions::containsKey);
@@ -250,17 +254,19 @@ public final class Session implements AutoCloseable {
     /** Sends a request and records its outcome, which may be a failure. See {@link Observation} for the parameters. */
     Observation record(
             RequestClass type, long number, @Nullable Query query, long dueMicros, long floor, Request request) {
-        int[] retries = RETRIES.get();
-        retries[0] = 0;
+        long dueNanos = startNanos + dueMicros * 1_000;
+        Attempts attempts = Attempts.begin();
         Answer answer;
         String failure = null;
         try {
-            answer = request.send();
+            answer = settings().hasOverload() && type.isImpatient()
+                    ? Deadline.sendBy(dueNanos + LoadSettings.PATIENCE.toNanos(), request)
+                    : request.send();
             long newest = newestVersion.accumulateAndGet(answer.version(), Math::max);
             versionBySecond.putIfAbsent(nowMicros() / 1_000_000, newest);
         } catch (IOException | LedgerlineException e) {
             answer = Answer.now(-1, null);
-            failure = e.toString();
+            failure = e instanceof Deadline.Expired ? Observation.ABANDONED : e.toString();
         }
         Observation outcome = new Observation(
                 type,
@@ -272,8 +278,9 @@ public final class Session implements AutoCloseable {
                 floor,
                 answer.version(),
                 answer.files(),
-                retries[0],
-                failure);
+                attempts.setbacks(),
+                failure,
+                type.isProbe() ? null : attempts.phaseMicros(dueNanos, answer.lastBytesNanos()));
         observations.add(outcome);
         return outcome;
     }

@@ -25,7 +25,7 @@ final class StoreProbe implements Runnable {
     @Override
     public void run() {
         List<String> names = new ArrayList<>();
-        // A cold client would make the round trip, and so the targets, longer.
+        // A cold client would make the round trip longer.
         while (names.size() < MOST_REHEARSALS && session.nowMicros() < 0) {
             String name = "rehearsal-" + names.size();
             names.add(name);

@@ -47,6 +47,6 @@ final class Writers {
         }
         long period = turn / settings.writers();
         double moment = Hashes.fraction(Hashes.of(session.model().spec().seed(), turn));
-        return (long) ((period + moment) * settings.writers() / settings.commitRate() * 1e6);
+        return settings.dueMicros((period + moment) * settings.writers() / settings.commitRate());
     }
 }

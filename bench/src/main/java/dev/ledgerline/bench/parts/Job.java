@@ -1,8 +1,10 @@
 package dev.ledgerline.bench.parts;
 
 import dev.ledgerline.bench.Lines;
+import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.history.History;
 import dev.ledgerline.bench.history.LoadSettings;
+import dev.ledgerline.bench.history.Recovery;
 import dev.ledgerline.bench.history.Report;
 import dev.ledgerline.bench.load.Fleet;
 import dev.ledgerline.bench.load.LoadGenerator;
@@ -11,12 +13,16 @@ import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.rig.Cluster;
 import dev.ledgerline.bench.rig.ClusterSettings;
 import dev.ledgerline.bench.rig.CpuSet;
+import dev.ledgerline.bench.rig.FaultSchedule;
 import dev.ledgerline.bench.rig.Monitor;
+import dev.ledgerline.bench.rig.RelayedStore;
 import dev.ledgerline.bench.rig.Workspace;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** A whole load against a cluster on this machine: starts it, drives it, reports, and checks every answer. */
@@ -36,18 +42,40 @@ public final class Job {
             Workspace workspace, ClusterSettings settings, LoadSettings load, @Nullable Path output, PrintWriter out) {
         try (Cluster cluster = new Cluster(workspace, settings);
                 Session session = cluster.newSession(load);
-                Monitor monitor = new Monitor(cluster, workspace, session)) {
-            describe(session.model().spec(), settings, out);
-            History history =
-                    LoadGenerator.run(session, Fleet.ALONE, Instant.now().plusMillis(LEAD_MILLIS + load.writers()));
+                Monitor monitor = new Monitor(cluster, workspace, session);
+                Threads timers = new Threads("job")) {
+            describe(session.model().spec(), workspace, settings, out);
+            Duration lead = Duration.ofMillis(LEAD_MILLIS + load.writers());
+            Instant start = Instant.now().plus(lead);
+            long startNanos = System.nanoTime() + lead.toNanos();
+            Future<String> warmUpTraffic = timers.submit(() -> {
+                Threads.sleepUntil(startNanos + load.warmUp().toNanos());
+                return takeTraffic(workspace);
+            });
+            History history;
+            List<FaultSchedule.Done> faults;
+            try (FaultSchedule schedule = new FaultSchedule(cluster, session.table(), settings.faults(), startNanos)) {
+                history = LoadGenerator.run(session, Fleet.ALONE, start);
+                faults = schedule.await();
+            }
+            String trafficBefore = Threads.await(warmUpTraffic);
+            String traffic = takeTraffic(workspace);
             Report report = new Report(history);
             report.printFigures(out);
+            for (FaultSchedule.Done done : faults) {
+                String event = "Fault " + done.fault() + " (coordinator " + done.coordinator() + ")";
+                new Recovery(history).print(event, done.atMicros(), out);
+            }
+            Lines.print(out, "%n%s", traffic);
             monitor.printTotals(out);
             if (output != null) {
                 Lines.toFile(output.resolve("latency.csv"), report::printTimeline);
                 Lines.toFile(output.resolve("resources.csv"), monitor::printSamples);
                 Lines.toFile(
                         output.resolve("coordinators.log"), log -> cluster.log().forEach(log::println));
+                if (!traffic.isEmpty()) {
+                    Lines.toFile(output.resolve("relay.log"), log -> log.print(trafficBefore + "\n" + traffic));
+                }
                 history.writeTo(output.resolve("history.jsonl"));
             }
             boolean right = report.printVerdict(out);
@@ -62,7 +90,11 @@ public final class Job {
         }
     }
 
-    private static void describe(TableSpec spec, ClusterSettings settings, PrintWriter out) {
+    private static String takeTraffic(Workspace workspace) {
+        return workspace.relayedStore().map(RelayedStore::takeReport).orElse("");
+    }
+
+    private static void describe(TableSpec spec, Workspace workspace, ClusterSettings settings, PrintWriter out) {
         Lines.print(
                 out,
                 "%,d live files, %,d removal records, %d columns, %s layout, %s schema%s",
@@ -74,10 +106,12 @@ public final class Job {
                 spec.grown() ? ", grown through commits" : "");
         Lines.print(
                 out,
-                "%d x %,d MiB of coordinator, %s, %s page cache",
+                "%d x %,d MiB of coordinator%s, %s, %s store, %s page cache",
                 settings.coordinators(),
                 settings.memoryBytes() >> 20,
+                settings.launcher() == null ? "" : " from " + settings.launcher(),
                 settings.cores(),
+                workspace.profile(),
                 settings.cold() ? "cold" : "warm");
         if (settings.cores().equals(CpuSet.UNPINNED)) {
             Lines.print(out, "The load runs on the coordinator's cores, which lengthens the waits.");

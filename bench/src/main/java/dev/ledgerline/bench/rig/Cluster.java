@@ -6,6 +6,8 @@ import dev.ledgerline.bench.load.Session;
 import dev.ledgerline.client.LedgerlineClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -13,6 +15,8 @@ import java.util.stream.IntStream;
 public final class Cluster implements AutoCloseable {
     private final Workspace workspace;
     private final List<CoordinatorProcess> coordinators;
+    private final Network network;
+    private final Set<Integer> unresponsive = ConcurrentHashMap.newKeySet();
     private final long startNanos;
 
     /** Returns once all of them serve requests. */
@@ -22,10 +26,15 @@ public final class Cluster implements AutoCloseable {
         if (settings.cold()) {
             Directories.evict(workspace.tableFolder());
         }
+        boolean gated = settings.faults().stream().anyMatch(fault -> fault.harm() == Fault.Harm.CUT_OFF);
+        this.network = new Network(workspace, settings.coordinators(), gated);
         this.startNanos = System.nanoTime();
         this.coordinators = IntStream.range(0, settings.coordinators())
                 .mapToObj(index -> new CoordinatorProcess(
-                        workspace, settings, settings.cores().share(index, settings.coordinators())))
+                        workspace,
+                        settings,
+                        settings.cores().share(index, settings.coordinators()),
+                        network.attachments().get(index)))
                 .toList();
         coordinators.forEach(CoordinatorProcess::awaitHealthy);
     }
@@ -35,11 +44,35 @@ public final class Cluster implements AutoCloseable {
         try (LedgerlineClient client = LedgerlineClient.connect(urls())) {
             Baseline.reset(client.table(workspace.table()));
         }
-        return new Session(urls(), workspace.table(), load);
+        return new Session(urls(), workspace.table(), load.on(workspace.profile()));
     }
 
     public String urls() {
-        return coordinators.stream().map(CoordinatorProcess::url).collect(Collectors.joining(","));
+        return network.attachments().stream().map(Network.Attachment::url).collect(Collectors.joining(","));
+    }
+
+    List<String> advertisedUrls() {
+        return network.attachments().stream()
+                .map(Network.Attachment::advertisedUrl)
+                .toList();
+    }
+
+    void harm(int index, Fault.Harm harm) {
+        unresponsive.add(index);
+        switch (harm) {
+            case KILL -> coordinators.get(index).kill();
+            case FREEZE -> coordinators.get(index).signal("STOP");
+            case CUT_OFF -> network.cutOff(index);
+        }
+    }
+
+    void heal(int index, Fault.Harm harm) {
+        switch (harm) {
+            case KILL -> coordinators.get(index).restartEmpty();
+            case FREEZE -> coordinators.get(index).signal("CONT");
+            case CUT_OFF -> network.reconnect(index);
+        }
+        unresponsive.remove(index);
     }
 
     public double secondsSinceStart() {
@@ -49,7 +82,7 @@ public final class Cluster implements AutoCloseable {
     /** The highest of any coordinator, like the two below. */
     public long peakResidentBytes() {
         return coordinators.stream()
-                .mapToLong(one -> Programs.peakResidentBytes(one.handle()))
+                .mapToLong(CoordinatorProcess::peakResidentBytes)
                 .max()
                 .orElseThrow();
     }
@@ -70,7 +103,7 @@ public final class Cluster implements AutoCloseable {
 
     /** Of all coordinators together. */
     Duration cpuTime() {
-        return coordinators.stream().map(one -> Programs.cpuTime(one.handle())).reduce(Duration.ZERO, Duration::plus);
+        return coordinators.stream().map(CoordinatorProcess::cpuTime).reduce(Duration.ZERO, Duration::plus);
     }
 
     public void awaitIdle() {
@@ -78,11 +111,16 @@ public final class Cluster implements AutoCloseable {
     }
 
     public List<String> log() {
-        return coordinators.stream().flatMap(one -> one.log().stream()).toList();
+        return IntStream.range(0, coordinators.size())
+                .boxed()
+                .flatMap(index -> coordinators.get(index).log().stream().map(line -> index + ": " + line))
+                .toList();
     }
 
     @Override
     public void close() {
+        unresponsive.forEach(index -> coordinators.get(index).kill());
         coordinators.forEach(CoordinatorProcess::stop);
+        network.close();
     }
 }

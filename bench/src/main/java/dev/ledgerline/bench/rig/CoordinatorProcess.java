@@ -1,47 +1,49 @@
 package dev.ledgerline.bench.rig;
 
-import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.bench.Threads;
-import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.Launcher;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
-/** A coordinator, started through the launcher like any other, with an empty local directory. */
+/** A coordinator, started through the launcher like any other, with an empty local directory. Thread-safe. */
 final class CoordinatorProcess {
-    private static final Duration POLL = Duration.ofMillis(10);
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    private final Workspace workspace;
+    private final Network.Attachment network;
     private final Path localDir;
     private final Path log;
-    private final String address;
-    private final Process process;
+    private final ProcessBuilder command;
+    private volatile Process process;
 
-    CoordinatorProcess(Workspace workspace, ClusterSettings settings, CpuSet cores) {
+    // Of the processes that were killed.
+    private volatile long earlierPeakBytes;
+    private volatile Duration earlierCpuTime = Duration.ZERO;
+
+    CoordinatorProcess(Workspace workspace, ClusterSettings settings, CpuSet cores, Network.Attachment network) {
         Path folder = workspace.newFolder("coordinator");
+        this.workspace = workspace;
+        this.network = network;
         this.localDir = folder.resolve("local");
         this.log = folder.resolve("log");
-        this.address = "127.0.0.1:" + freePort();
-        ProcessBuilder command = Launcher.command(List.of(
-                "coordinator",
-                "--store=" + workspace.store(),
-                "--local-dir=" + localDir,
-                "--listen=" + address,
-                "--memory=" + settings.memoryBytes(),
-                "--spill-cap=" + settings.spillCapBytes()));
-        this.process =
-                workspace.start(cores.pin(command).redirectErrorStream(true).redirectOutput(log.toFile()));
-    }
-
-    String url() {
-        return "http://" + address;
+        this.command = cores.pin(Programs.ledgerline(
+                settings.launcher(),
+                List.of(
+                        "coordinator",
+                        "--store=" + workspace.store(),
+                        "--local-dir=" + localDir,
+                        "--listen=" + Loopback.hostAndPort(network.listen()),
+                        "--advertise=" + network.advertisedUrl(),
+                        "--memory=" + settings.memoryBytes(),
+                        "--spill-cap=" + settings.spillCapBytes())));
+        if (network.store() != null) {
+            Minio.connect(command, network.store());
+        }
+        if (network.hostsFile() != null) {
+            String option = "\"-Djdk.net.hosts.file=" + network.hostsFile() + "\"";
+            command.environment().merge("JDK_JAVA_OPTIONS", option, (others, own) -> others + " " + own);
+        }
+        this.process = workspace.start(command, log);
     }
 
     ProcessHandle handle() {
@@ -53,46 +55,39 @@ final class CoordinatorProcess {
     }
 
     void awaitHealthy() {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
-        try (LedgerlineClient client =
-                LedgerlineClient.builder(url()).retryFor(Duration.ZERO).connect()) {
-            while (!isHealthy(client)) {
-                if (!process.isAlive() || System.nanoTime() - deadline > 0) {
-                    throw new LedgerlineException(
-                            ErrorCode.INTERNAL, "The coordinator did not start:\n" + String.join("\n", log()));
-                }
-                Threads.sleep(POLL);
-            }
-        }
+        Loopback.awaitAnswer("The coordinator", process, log, network.listen(), "/health");
     }
 
     List<String> log() {
-        try {
-            return Files.readAllLines(log);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Programs.readLog(log);
+    }
+
+    long peakResidentBytes() {
+        return Math.max(earlierPeakBytes, process.isAlive() ? Programs.peakResidentBytes(handle()) : 0);
+    }
+
+    Duration cpuTime() {
+        return earlierCpuTime.plus(process.isAlive() ? Programs.cpuTime(handle()) : Duration.ZERO);
+    }
+
+    void kill() {
+        earlierPeakBytes = peakResidentBytes();
+        Duration used = cpuTime();
+        Launcher.awaitExit(process, Duration.ZERO);
+        earlierCpuTime = used;
+    }
+
+    void restartEmpty() {
+        Directories.delete(localDir);
+        process = workspace.start(command, log);
+    }
+
+    void signal(String name) {
+        Programs.run(List.of("sh", "-c", "kill -" + name + " " + process.pid()));
     }
 
     void stop() {
         process.destroy();
         Launcher.awaitExit(process, PATIENCE);
-    }
-
-    private static boolean isHealthy(LedgerlineClient client) {
-        try {
-            client.awaitHealthy();
-            return true;
-        } catch (LedgerlineException notYet) {
-            return false;
-        }
-    }
-
-    private static int freePort() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

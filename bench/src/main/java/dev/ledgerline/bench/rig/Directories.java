@@ -25,6 +25,14 @@ public final class Directories {
         return bytes[0];
     }
 
+    static Path create(Path folder) {
+        try {
+            return Files.createDirectories(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Stored objects never change, so a tree of hard links is a copy that takes no time and no space. */
     static void link(Path from, Path to) {
         walk(

@@ -1,6 +1,7 @@
 package dev.ledgerline.bench.rig;
 
 import dev.ledgerline.bench.Threads;
+import dev.ledgerline.command.Launcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the system's tools, and reads what the system knows about a process. */
 public final class Programs {
@@ -17,6 +19,23 @@ public final class Programs {
     private static final Duration LONGEST_WAIT_FOR_IDLE = Duration.ofMinutes(3);
 
     private Programs() {}
+
+    /** A command of this build, or of the one whose {@code launcher} is given. */
+    static ProcessBuilder ledgerline(@Nullable Path launcher, List<String> arguments) {
+        ProcessBuilder command = Launcher.command(arguments);
+        return launcher == null
+                ? command
+                : command.command(Stream.concat(Stream.of(launcher.toString()), arguments.stream())
+                        .toList());
+    }
+
+    static List<String> readLog(Path log) {
+        try {
+            return Files.readAllLines(log);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     static void run(List<String> command) {
         try {

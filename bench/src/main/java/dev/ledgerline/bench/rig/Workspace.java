@@ -1,7 +1,9 @@
 package dev.ledgerline.bench.rig;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.bench.model.TableSpec;
+import dev.ledgerline.bench.relay.Profile;
 import dev.ledgerline.bench.synth.Synthesizer;
 import dev.ledgerline.command.Launcher;
 import dev.ledgerline.core.snapshot.Storage;
@@ -13,6 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +34,8 @@ public final class Workspace implements AutoCloseable {
     private final String table;
     private final Deque<Process> processes = new ArrayDeque<>();
     private final Thread onExit = new Thread(this::cleanUp);
+
+    private @Nullable RelayedStore relayedStore;
 
     private Workspace(Path parent, @Nullable String store, String table) {
         try {
@@ -50,15 +57,60 @@ public final class Workspace implements AutoCloseable {
 
     /** With a new synthetic table, which goes when the workspace does. */
     public static Workspace synthesized(Path parent, TableSpec spec) {
-        Workspace workspace = empty(parent, TABLE);
-        CpuSet.ALLOWED.pinThisProcess();
-        try (Resources resources =
-                Resources.open(Runtime.getRuntime().maxMemory(), workspace.newFolder("synth"), SPILL_CAP_BYTES)) {
-            Synthesizer.write(spec, workspace.store, TABLE, Synthesizer.RETENTION, resources);
-            return workspace;
+        return synthesized(parent, spec, null);
+    }
+
+    /** The same, written by the build whose {@code launcher} is given, and so in a format that it reads. */
+    public static Workspace synthesized(Path parent, TableSpec spec, @Nullable Path launcher) {
+        return empty(parent, TABLE).prepared(workspace -> workspace.synthesize(spec, launcher, command -> {}));
+    }
+
+    /** With a synthetic table behind a relay. A null {@code spec} stands for the table that is kept. */
+    public static Workspace relayed(
+            Path parent, RelayedStore.Settings settings, @Nullable TableSpec spec, ClusterSettings cluster) {
+        return new Workspace(parent, RelayedStore.LOCATION, TABLE)
+                .prepared(workspace -> workspace.relayedStore = new RelayedStore(workspace, settings, spec, cluster));
+    }
+
+    private Workspace prepared(Consumer<Workspace> preparation) {
+        try {
+            preparation.accept(this);
+            return this;
         } catch (RuntimeException e) {
-            workspace.close();
+            close();
             throw e;
+        }
+    }
+
+    /** @param connection tells another build's process how to reach the store */
+    void synthesize(TableSpec spec, @Nullable Path launcher, Consumer<ProcessBuilder> connection) {
+        CpuSet.ALLOWED.pinThisProcess();
+        Path folder = newFolder("synth");
+        if (launcher == null) {
+            try (Resources resources = Resources.open(Runtime.getRuntime().maxMemory(), folder, SPILL_CAP_BYTES)) {
+                Synthesizer.write(spec, store, table, Synthesizer.RETENTION, resources);
+            }
+            return;
+        }
+        ProcessBuilder synth = Programs.ledgerline(
+                launcher,
+                List.of(
+                        "synth",
+                        table,
+                        "--store=" + store,
+                        "--local-dir=" + folder.resolve("local"),
+                        "--files=" + spec.files(),
+                        "--removed=" + spec.removed(),
+                        "--dead-rows=" + spec.deadRows(),
+                        "--layout=" + spec.layout(),
+                        "--schema=" + spec.schema(),
+                        "--columns=" + spec.columns(),
+                        "--seed=" + spec.seed()));
+        connection.accept(synth);
+        Path log = folder.resolve("log");
+        if (Launcher.awaitExit(start(synth, log), Duration.ofDays(1)) != 0) {
+            throw new LedgerlineException(
+                    ErrorCode.INTERNAL, launcher + " synth failed:\n" + String.join("\n", Programs.readLog(log)));
         }
     }
 
@@ -92,9 +144,26 @@ public final class Workspace implements AutoCloseable {
         return table;
     }
 
+    public Optional<RelayedStore> relayedStore() {
+        return Optional.ofNullable(relayedStore);
+    }
+
+    /** The store whose targets apply. An S3 server that is not the benchmark's own counts as distant. */
+    public Profile profile() {
+        return relayedStore()
+                .map(RelayedStore::profile)
+                .orElse(store.contains("://") ? Profile.DISTANT : Profile.DIRECTORY);
+    }
+
+    /** Where the table's objects can be listed without adding to a relay's traffic. */
+    String storeForWatching() {
+        return relayedStore == null ? store : relayedStore.folder().toString();
+    }
+
     public Path tableFolder() {
+        String store = storeForWatching();
         if (store.contains("://")) {
-            throw LedgerlineException.badRequest("--cold needs a store that is a directory.");
+            throw LedgerlineException.badRequest("--cold needs a store on this machine.");
         }
         return Path.of(store, table);
     }
@@ -112,7 +181,17 @@ public final class Workspace implements AutoCloseable {
         }
     }
 
-    public synchronized Process start(ProcessBuilder command) {
+    /** Starts one of the store's clients, which reaches a relayed store through its relay. */
+    public Process start(ProcessBuilder command) {
+        return launch(relayedStore == null ? command : Minio.connect(command, relayedStore.address()));
+    }
+
+    /** Starts a process as it is given, and adds its output to {@code log}. */
+    Process start(ProcessBuilder command, Path log) {
+        return launch(command.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile())));
+    }
+
+    private synchronized Process launch(ProcessBuilder command) {
         try {
             processes.add(command.start());
             return processes.getLast();
@@ -133,7 +212,7 @@ public final class Workspace implements AutoCloseable {
 
     private synchronized void cleanUp() {
         while (!processes.isEmpty()) {
-            Launcher.awaitExit(processes.remove(), Duration.ZERO);
+            Launcher.awaitExit(processes.removeLast(), Duration.ZERO);
         }
         Directories.delete(scratch);
     }

@@ -1,6 +1,7 @@
 package dev.ledgerline.bench.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ledgerline.bench.history.History;
 import dev.ledgerline.bench.history.LoadSettings;
@@ -14,6 +15,7 @@ import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.model.Windows;
 import dev.ledgerline.command.Product;
 import dev.ledgerline.s3.S3Server;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +60,7 @@ class BenchCommandTest {
         String report = job("--store=" + product.store(), "--output=" + folder.resolve("run"));
 
         assertThat(report).contains("Small plans, worst class", "Merge of", "Peak RSS", "answers are right");
+        assertThat(report).containsPattern("slowest 1% went.*\\R.* proof .* write +processor +send +rest");
         assertThat(Files.readString(folder.resolve("run/latency.csv"))).contains(",commit,");
         Path history = folder.resolve("run/history.jsonl");
         Path killed = Files.write(
@@ -94,9 +97,50 @@ class BenchCommandTest {
         product.environment().putAll(S3Server.shared().environment());
         product.output("synth", "shipments", "--store", store, "--files", "20k", "--layout", "hashed");
 
-        assertThat(job("--store=" + store, "--in-place")).contains("Merge of", "Store round trip", "answers are right");
+        assertThat(job("--store=" + store, "--in-place")).contains("Merge of", "store put", "answers are right");
         assertThat(product.output("bench", "rewind", "--store=" + store)).contains("Deleted");
         assertThat(job("--store=" + store, "--in-place")).contains("answers are right");
+    }
+
+    @Test
+    void aKeptTableIsRunBehindARelayAndOutlivesEachFault() throws IOException {
+        assumeTrue(
+                Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+                        .anyMatch(programs -> Files.isExecutable(Path.of(programs, "minio"))),
+                "minio is not on the PATH");
+        Path kept = folder.resolve("kept");
+
+        assertThat(job("--profile=distant", "--files=20k", "--keep=" + kept, "--fault=cut-off:sequencer@1"))
+                .contains("on the distant store", "Fault cut-off:sequencer", "added p50", "answers are right");
+        List<Path> before = files(kept);
+        assertThat(job("--profile=narrow", "--keep=" + kept, "--fault=freeze:follower@1-2", "--fault=kill:sequencer@1"))
+                .contains("20,000 live files", "Fault freeze:follower", "Fault kill:sequencer", "answers are right");
+
+        assertThat(files(kept)).isEqualTo(before);
+        assertThat(folder.resolve("scratch")).isEmptyDirectory();
+        assertThat(product.run(
+                                "bench",
+                                "job",
+                                "--profile=narrow",
+                                "--files=30k",
+                                "--keep=" + kept,
+                                "--scratch=" + folder)
+                        .err())
+                .contains("holds something other than this table");
+    }
+
+    @Test
+    void clientsThatGiveUpInAnOverloadAreCountedAndTheirCommitsAreSettled() throws IOException {
+        String report = job(
+                "--files=20k",
+                "--overload=3",
+                "--merges=0",
+                "--fault=freeze:sequencer@0-3",
+                "--output=" + folder.resolve("run"));
+
+        assertThat(report).contains("3.0 times the load from second 1.0 to 2.0", "answers are right");
+        assertThat(History.read(folder.resolve("run/history.jsonl")).observations())
+                .anyMatch(seen -> Observation.ABANDONED.equals(seen.failure()) && seen.landed());
     }
 
     @Test

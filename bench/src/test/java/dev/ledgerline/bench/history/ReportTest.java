@@ -5,19 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.bench.model.Layout;
 import dev.ledgerline.bench.model.TableSpec;
+import dev.ledgerline.bench.relay.Profile;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 class ReportTest {
     private static final History.Header RUN = new History.Header(
             new TableSpec(60_000, 0, 0, Layout.FLAT, 5, 3, 1 << 20),
-            LoadSettings.mainJob(Duration.ofSeconds(10), Duration.ofSeconds(50)),
+            LoadSettings.mainJob(Duration.ofSeconds(10), Duration.ofSeconds(50)).on(Profile.DISTANT),
             0);
 
     private final List<Observation> seen = new ArrayList<>();
@@ -26,9 +29,9 @@ class ReportTest {
     @Test
     void anOutageEndsWhenRequestsThatFallDueAreAnsweredInTime() {
         steady(RequestClass.COMMIT, due -> due >= 20_000 && due < 22_500 ? 22_510 - due : 10);
-        steady(RequestClass.NEEDLE, due -> 90);
+        steady(RequestClass.NEEDLE, due -> 70);
 
-        assertThat(recovery()).contains("Commits, p99 within 50.0 ms: after 2.5 s (met", "100.0 ms: after 0.0 s (met");
+        assertThat(recovery()).contains("Commits, p99 within 200.0 ms: after 2.3 s (met", "80.0 ms: after 0.0 s (met");
         assertThat(text(out -> new Report(history).printWindow(Window.parse("15-21"), out)))
                 .contains("acknowledgements: 2.51 s, from second 20.0", "small plans: 0.01 s")
                 .containsPattern("commit +600 +10.0 +245\\d.\\d +251\\d.\\d");
@@ -41,18 +44,42 @@ class ReportTest {
         steady(RequestClass.MINUTES, due -> due % 500 == 0 ? 101 : 10);
 
         assertThat(recovery())
-                .contains("50.0 ms: after 8.0 s (met", "100.0 ms: not for 10 s before the run ended (missed");
+                .contains("200.0 ms: after 8.0 s (met", "80.0 ms: not for 10 s before the run ended (missed");
     }
 
     @Test
-    void twoOfTheStoresRoundTripsAreAllowed() {
-        steady(RequestClass.COMMIT, due -> 53);
-        steady(RequestClass.STORE_PUT, due -> 2);
-        steady(RequestClass.STORE_GET, due -> 1);
+    void theTargetsAreThoseOfTheStore() {
+        steady(RequestClass.COMMIT, due -> 150);
+        steady(RequestClass.NEEDLE, due -> 10);
+        steady(RequestClass.MINUTES, due -> 90);
 
-        assertThat(recovery()).contains("54.0 ms: after 0.0 s");
         assertThat(text(new Report(history)::printFigures))
-                .contains("GET 1.0 ms, PUT 2.0 ms", "102.0 ms for small plans");
+                .contains("on the distant store")
+                .containsPattern("worst class, p99 ms +90.\\d +80 +missed")
+                .containsPattern("Commits, p99 ms +150.\\d +200 +met");
+    }
+
+    @Test
+    void theSlowestHundredthIsBrokenDownAndWhatNobodyExplainsIsTheRest() {
+        for (int request = 0; request < 200; request++) {
+            boolean slow = request < 2;
+            Map<String, Long> phases =
+                    slow ? Map.of("late", 1_000L, "proof", 40_000L + request * 20_000L) : Map.of("processor", 2_000L);
+            seen.add(new Observation(
+                    RequestClass.NEEDLE, 0, null, 20_000_000, slow ? 70_000 : 3_000, 0, 0, 0, null, 0, null, phases));
+        }
+
+        assertThat(text(new Report(history)::printFigures))
+                .containsPattern("wait +late +proof +rest\\Rneedle +2 +70.0 +1.0 +50.0 +19.0");
+    }
+
+    @Test
+    void anOverloadMultipliesTheRatesOfTheMiddleThirdOnly() {
+        LoadSettings load = LoadSettings.overloaded();
+
+        assertThat(load.plainSeconds()).isEqualTo(105);
+        assertThat(DoubleStream.of(10, 45, 48, 90, 105).mapToLong(load::dueMicros))
+                .containsExactly(10_000_000L, 45_000_000L, 46_000_000L, 60_000_000L, 75_000_000L);
     }
 
     @Test
@@ -89,7 +116,7 @@ class ReportTest {
     }
 
     private String recovery() {
-        return text(out -> new Recovery(history).print(20_000_000, out));
+        return text(out -> new Recovery(history).print("Fault", 20_000_000, out));
     }
 
     private static String text(Consumer<PrintWriter> printer) {

@@ -1,0 +1,57 @@
+package dev.ledgerline.bench.command;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.bench.Lines;
+import dev.ledgerline.bench.relay.Profile;
+import dev.ledgerline.bench.relay.Relay;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CountDownLatch;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "relay",
+        sortOptions = false,
+        description = {
+            "Give an S3 server the times of the distant or the narrow store, until stopped.",
+            "GET " + Relay.REPORT_PATH + " reports on the traffic, and DELETE also starts the count again."
+        })
+final class RelayCommand extends ReportingCommand {
+    @Option(names = "--profile", required = true, description = "distant or narrow.")
+    private Profile profile = Profile.DISTANT;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            required = true,
+            converter = Address.class,
+            description = "Where the store's clients reach it.")
+    private InetSocketAddress listen = new InetSocketAddress(0);
+
+    @Option(
+            names = "--to",
+            paramLabel = "HOST:PORT",
+            required = true,
+            converter = Address.class,
+            description = "The S3 server, which must speak plain HTTP.")
+    private InetSocketAddress server = new InetSocketAddress(0);
+
+    @Option(names = "--seed", paramLabel = "S", description = "Decides the delays (default: ${DEFAULT-VALUE}).")
+    private long seed = 1;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (profile == Profile.DIRECTORY) {
+            throw LedgerlineException.badRequest("A directory has no relay. Give --profile distant or narrow.");
+        }
+        if (listen.isUnresolved() || server.isUnresolved()) {
+            throw LedgerlineException.badRequest("The host of --listen or of --to is unknown.");
+        }
+        try (Relay relay = new Relay(listen, server, profile, seed)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> Lines.print(out(), "%s", relay.report())));
+            Lines.print(out(), "Listening on port %d", relay.port());
+            new CountDownLatch(1).await();
+        }
+        return 0;
+    }
+}

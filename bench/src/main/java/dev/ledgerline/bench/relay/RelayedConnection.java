@@ -1,0 +1,219 @@
+package dev.ledgerline.bench.relay;
+
+import dev.ledgerline.bench.Threads;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.function.ToLongFunction;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpEntityContainer;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpServerConnection;
+import org.apache.hc.core5.http.io.entity.HttpEntityWrapper;
+import org.apache.hc.core5.http.io.entity.StringEntity;
+import org.apache.hc.core5.http.message.BasicClassicHttpResponse;
+import org.apache.hc.core5.http.message.MessageSupport;
+import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.apache.hc.core5.io.CloseMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's connection to a {@link Relay}. Half of a request's delay passes before the server sees it and half
+ * after the server has answered, so a write takes effect midway, even if its client has given up by then. Headers pass
+ * unchanged, since they are signed.
+ */
+final class RelayedConnection implements AutoCloseable {
+    /** Small, so that a small request waits little behind each transfer that shares its link. */
+    private static final int PIECE_BYTES = 16 << 10;
+
+    /** A sleep overshoots by about this much, so a shorter one is put off until it has grown. */
+    private static final long SHORTEST_SLEEP_NANOS = 60_000;
+
+    /** Less than any server keeps an idle connection. */
+    private static final long LONGEST_IDLE_NANOS = 10_000_000_000L;
+
+    private final DefaultBHttpServerConnection client = new DefaultBHttpServerConnection("http", Http1Config.DEFAULT);
+    private final InetSocketAddress serverAddress;
+    private final Link link;
+    private final ToLongFunction<Boolean> delays;
+    private final Tally tally;
+    private final byte[] piece = new byte[PIECE_BYTES];
+    private @Nullable DefaultBHttpClientConnection server;
+    private long lastReplyNanos;
+
+    /** @param delays draws the nanoseconds to add to a request, given whether it is a read */
+    RelayedConnection(
+            Socket socket, InetSocketAddress serverAddress, Link link, ToLongFunction<Boolean> delays, Tally tally)
+            throws IOException {
+        this.serverAddress = serverAddress;
+        this.link = link;
+        this.delays = delays;
+        this.tally = tally;
+        client.bind(socket);
+    }
+
+    /** Returns when either side has closed the connection. */
+    void serve() throws IOException {
+        try {
+            for (ClassicHttpRequest request; (request = client.receiveRequestHeader()) != null; ) {
+                if (request.getPath().equals(Relay.REPORT_PATH)) {
+                    report(request);
+                } else if (!relay(request)) {
+                    return;
+                }
+            }
+        } catch (HttpException e) {
+            throw new IOException(e);
+        }
+    }
+
+    private void report(ClassicHttpRequest request) throws IOException, HttpException {
+        ClassicHttpResponse reply = new BasicClassicHttpResponse(HttpStatus.SC_OK);
+        reply.setEntity(new StringEntity(tally.report()));
+        reply.setHeader(HttpHeaders.CONTENT_LENGTH, reply.getEntity().getContentLength());
+        if (request.getMethod().equals("DELETE")) {
+            tally.clear();
+        }
+        send(reply);
+    }
+
+    /** Returns whether the connection stays open. */
+    private boolean relay(ClassicHttpRequest request) throws IOException, HttpException {
+        long arrivedNanos = System.nanoTime();
+        String method = request.getMethod();
+        long drawnNanos = delays.applyAsLong(method.equals("GET") || method.equals("HEAD"));
+        if (request.removeHeaders(HttpHeaders.EXPECT)) {
+            client.sendResponseHeader(new BasicClassicHttpResponse(HttpStatus.SC_CONTINUE));
+            client.flush();
+        }
+        client.receiveRequestEntity(request);
+        Body upload = Body.of(request, this);
+        DefaultBHttpClientConnection to = connectedServer();
+        Threads.sleepUntil(arrivedNanos + drawnNanos / 2);
+        long heldNanos = System.nanoTime() - arrivedNanos;
+
+        forward(request, upload, to);
+        long sentNanos = System.nanoTime();
+        ClassicHttpResponse reply = to.receiveResponseHeader();
+        if (reply == null) {
+            return false;
+        }
+        if (MessageSupport.canResponseHaveBody(method, reply)) {
+            to.receiveResponseEntity(reply);
+        }
+        Body download = Body.of(reply, this);
+        long answeredNanos = System.nanoTime();
+        Threads.sleepUntil(answeredNanos + drawnNanos - heldNanos);
+        heldNanos += System.nanoTime() - answeredNanos;
+
+        try {
+            send(reply);
+        } finally {
+            tally.add(new Tally.Passage(
+                    kindOf(request, reply),
+                    drawnNanos,
+                    heldNanos,
+                    answeredNanos - sentNanos,
+                    upload == null ? 0 : upload.bytes,
+                    download == null ? 0 : download.bytes));
+        }
+        lastReplyNanos = System.nanoTime();
+        if (upload != null && reply.getCode() >= HttpStatus.SC_BAD_REQUEST) {
+            close(); // MinIO hangs up after refusing a write, without saying so.
+        }
+        return DefaultConnectionReuseStrategy.INSTANCE.keepAlive(request, reply, HttpCoreContext.create());
+    }
+
+    private static void forward(ClassicHttpRequest request, @Nullable Body upload, DefaultBHttpClientConnection to)
+            throws IOException, HttpException {
+        to.sendRequestHeader(request);
+        try {
+            to.sendRequestEntity(request);
+            to.flush();
+        } catch (IOException cutOff) {
+            if (upload == null) {
+                throw cutOff;
+            }
+            // A server that refuses a long upload says why, and hangs up. If it was the client that left, this fails
+            // too.
+            upload.writeTo(OutputStream.nullOutputStream());
+        }
+    }
+
+    private void send(ClassicHttpResponse reply) throws IOException, HttpException {
+        client.sendResponseHeader(reply);
+        client.sendResponseEntity(reply);
+        client.flush();
+    }
+
+    private DefaultBHttpClientConnection connectedServer() throws IOException {
+        if (server == null || System.nanoTime() - lastReplyNanos > LONGEST_IDLE_NANOS) {
+            close();
+            server = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
+            server.bind(Listener.connect(serverAddress));
+        }
+        return server;
+    }
+
+    private static String kindOf(ClassicHttpRequest request, ClassicHttpResponse reply) {
+        String method = request.getMethod();
+        if (reply.getCode() >= HttpStatus.SC_BAD_REQUEST) {
+            return method + " " + reply.getCode();
+        } else if (request.getPath().contains("list-type=")) {
+            return "LIST";
+        } else if (request.getPath().contains("?delete")) {
+            return "DELETE";
+        }
+        return reply.getCode() == HttpStatus.SC_PARTIAL_CONTENT ? "GET range" : method;
+    }
+
+    /** Drops the connection to the server. The client's is the listener's to close. */
+    @Override
+    public void close() {
+        if (server != null) {
+            server.close(CloseMode.IMMEDIATE);
+            server = null;
+        }
+    }
+
+    /** A body that passes at the link's pace. */
+    private static final class Body extends HttpEntityWrapper {
+        private final RelayedConnection via;
+        private long bytes;
+
+        private Body(HttpEntity content, RelayedConnection via) {
+            super(content);
+            this.via = via;
+        }
+
+        /** Takes the place of the message's body, if it has one. */
+        static @Nullable Body of(HttpEntityContainer message, RelayedConnection via) {
+            Body body = message.getEntity() == null ? null : new Body(message.getEntity(), via);
+            message.setEntity(body);
+            return body;
+        }
+
+        @Override
+        public void writeTo(OutputStream out) throws IOException {
+            InputStream in = getContent();
+            long startNanos = System.nanoTime();
+            for (int count; (count = in.readNBytes(via.piece, 0, PIECE_BYTES)) > 0; bytes += count) {
+                long nowNanos = System.nanoTime();
+                long dueNanos = via.link.book(count, startNanos, nowNanos);
+                if (dueNanos - nowNanos > SHORTEST_SLEEP_NANOS) {
+                    Threads.sleepUntil(dueNanos);
+                }
+                out.write(via.piece, 0, count);
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.ledgerline.bench.rig;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.bench.Threads;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** The addresses of the servers that a benchmark starts, and plain requests to them. */
+final class Loopback {
+    private static final Duration POLL = Duration.ofMillis(10);
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    private Loopback() {}
+
+    static InetSocketAddress freeAddress() {
+        InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        try (ServerSocket socket = new ServerSocket(0, 1, any.getAddress())) {
+            return new InetSocketAddress(any.getAddress(), socket.getLocalPort());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static String hostAndPort(InetSocketAddress address) {
+        return address.getAddress().getHostAddress() + ":" + address.getPort();
+    }
+
+    static String url(InetSocketAddress address) {
+        return "http://" + hostAndPort(address);
+    }
+
+    /** Returns the body of a successful reply. */
+    static String send(String method, InetSocketAddress address, String path) {
+        try {
+            HttpURLConnection connection =
+                    (HttpURLConnection) URI.create(url(address) + path).toURL().openConnection(Proxy.NO_PROXY);
+            connection.setRequestMethod(method);
+            connection.setReadTimeout((int) PATIENCE.toMillis());
+            try (InputStream body = connection.getInputStream()) {
+                return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Waits until a server that is starting answers a GET with success. */
+    static void awaitAnswer(String name, Process server, Path log, InetSocketAddress address, String path) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (server.isAlive() && System.nanoTime() - deadline < 0) {
+            try {
+                send("GET", address, path);
+                return;
+            } catch (UncheckedIOException notYet) {
+                Threads.sleep(POLL);
+            }
+        }
+        throw new LedgerlineException(
+                ErrorCode.INTERNAL, name + " did not start:\n" + String.join("\n", Programs.readLog(log)));
+    }
+}

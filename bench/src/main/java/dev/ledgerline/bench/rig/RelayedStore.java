@@ -1,0 +1,127 @@
+package dev.ledgerline.bench.rig;
+
+import dev.ledgerline.api.Json;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.bench.Lines;
+import dev.ledgerline.bench.model.TableSpec;
+import dev.ledgerline.bench.relay.Profile;
+import dev.ledgerline.bench.relay.Relay;
+import dev.ledgerline.command.Launcher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A synthetic table on MinIO, behind a relay. The relay is a process of its own, so that the load's pauses for garbage
+ * collection do not become the store's. Both keep off the coordinators' cores, and end with their workspace.
+ */
+public final class RelayedStore {
+    /**
+     * How the store is run.
+     *
+     * @param minio its program; by default the one on the PATH
+     * @param keep where the table stays from one run to the next
+     */
+    public record Settings(
+            Profile profile,
+            long seed,
+            @Nullable Path minio,
+            @Nullable Path keep) {}
+
+    static final String LOCATION = "s3://bench/store";
+
+    private static final String BUCKET = "bench";
+
+    /** Written last, so a kept table that has it is whole. */
+    private static final String KEPT_SPEC = "table.json";
+
+    private final Profile profile;
+    private final Path data;
+    private final InetSocketAddress address = Loopback.freeAddress();
+
+    /** @param spec null for whichever table is kept */
+    RelayedStore(Workspace workspace, Settings settings, @Nullable TableSpec spec, ClusterSettings cluster) {
+        Path program = Minio.find(settings.minio());
+        this.profile = settings.profile();
+        this.data = workspace.newFolder("objects");
+        Path bucket = data.resolve(BUCKET);
+        Path keep = settings.keep();
+        if (keep != null && isKept(keep, spec)) {
+            Directories.link(keep.resolve(BUCKET), bucket);
+        } else if (spec == null) {
+            throw LedgerlineException.badRequest(keep + " holds no table yet. Describe one with --files.");
+        } else {
+            Directories.create(bucket);
+            Minio direct = new Minio(workspace, program, data, CpuSet.ALLOWED);
+            Minio.connectThisProcess(direct.address());
+            workspace.synthesize(spec, cluster.launcher(), command -> Minio.connect(command, direct.address()));
+            direct.stop();
+            if (keep != null) {
+                Directories.link(bucket, keep.resolve(BUCKET));
+                Lines.toFile(keep.resolve(KEPT_SPEC), out -> out.print(describe(spec)));
+            }
+        }
+        CpuSet cores = cluster.cores().others();
+        Minio server = new Minio(workspace, program, data, cores);
+        ProcessBuilder relay = Launcher.command(List.of(
+                "bench",
+                "relay",
+                "--profile=" + profile,
+                "--seed=" + settings.seed(),
+                "--listen=" + Loopback.hostAndPort(address),
+                "--to=" + Loopback.hostAndPort(server.address())));
+        Path log = workspace.newFolder("relay").resolve("log");
+        Loopback.awaitAnswer("The relay", workspace.start(cores.pin(relay), log), log, address, Relay.REPORT_PATH);
+        Minio.connectThisProcess(address);
+    }
+
+    /** The relay's report on the traffic since this was last called. */
+    public String takeReport() {
+        return Loopback.send("DELETE", address, Relay.REPORT_PATH);
+    }
+
+    public Profile profile() {
+        return profile;
+    }
+
+    InetSocketAddress address() {
+        return address;
+    }
+
+    /** Where MinIO keeps the store's objects, each as a folder. */
+    Path folder() {
+        return data.resolve(BUCKET).resolve("store");
+    }
+
+    private boolean isKept(Path keep, @Nullable TableSpec wanted) {
+        try (Stream<Path> present = Files.list(Directories.create(keep))) {
+            if (!Files.getFileStore(keep).equals(Files.getFileStore(data))) {
+                throw LedgerlineException.badRequest(
+                        "A kept table is copied with hard links. Set --scratch to a directory on the file system of "
+                                + keep + ".");
+            }
+            if (present.findAny().isEmpty()) {
+                return false;
+            }
+            Path kept = keep.resolve(KEPT_SPEC);
+            if (!Files.exists(kept)
+                    || (wanted != null && !Files.readString(kept).equals(describe(wanted)))) {
+                throw LedgerlineException.badRequest(
+                        keep + " holds something other than this table. Give --keep an empty directory.");
+            }
+            return true;
+        } catch (IOException | UncheckedIOException e) {
+            throw LedgerlineException.badRequest("Cannot keep a table in " + keep + " (" + e + ").");
+        }
+    }
+
+    private static String describe(TableSpec spec) {
+        return new String(Json.toBytes(spec), StandardCharsets.UTF_8);
+    }
+}
