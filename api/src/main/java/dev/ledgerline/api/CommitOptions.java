@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param where the rows that the writer read at {@code readVersion}; null is all of them
  * @param serializable whether plain appends after {@code readVersion} conflict too
  * @param app names a streaming writer, together with {@code epoch}
- * @param epoch one at or below the app's last changes nothing and answers with the current version
+ * @param epoch one at or below the app's last changes nothing, and is answered as {@linkplain CommitResult skipped}
  * @param refuseRemoved whether adding a path that was removed, and that vacuum has not yet deleted, is a conflict
  */
 public record CommitOptions(

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
@@ -94,8 +95,13 @@ public final class TableClient {
 
     /** Give an idempotency key of your own if the commit may be repeated after this process has crashed. */
     public long commit(Actions actions, CommitOptions options) {
+        return commitForResult(actions, options).version();
+    }
+
+    /** Like {@link #commit(Actions, CommitOptions)}, and tells whether the commit was skipped for its epoch. */
+    public CommitResult commitForResult(Actions actions, CommitOptions options) {
         Request request = actions.attachTo(commitRequest("/commits", options).query("version", options.version()));
-        return routes.change(request, options.version() == null && options.readVersion() == null, routes::version);
+        return routes.change(request, options.version() == null && options.readVersion() == null, routes::result);
     }
 
     private Request commitRequest(String route, CommitOptions options) {
@@ -230,7 +236,7 @@ public final class TableClient {
         return routes.change(TableRoutes.keyed(routes.write("PATCH", ""), null).json(change), true, routes::version);
     }
 
-    /** Commits a new version that has the files of an earlier one. */
+    /** Commits a new version with exactly the files and epochs of an earlier one. Added columns stay. */
     public long restore(long version, CommitOptions options) {
         return routes.change(
                 commitRequest("/restore", options)

@@ -1,6 +1,7 @@
 package dev.ledgerline.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -84,13 +85,18 @@ record TableRoutes(
 
     /** Sends a write that answers with a version. */
     long version(Request request) {
+        return result(request).version();
+    }
+
+    CommitResult result(Request request) {
         return transport.send(request, reply -> {
-            JsonNode version = reply.json(JsonNode.class).path("version");
+            JsonNode answer = reply.json(JsonNode.class);
+            JsonNode version = answer.path("version");
             if (!version.isIntegralNumber()) {
                 throw new LedgerlineException(ErrorCode.INTERNAL, reply.url() + " answered a write without a version.");
             }
             floor.raise(reply, version.asLong());
-            return version.asLong();
+            return new CommitResult(version.asLong(), answer.path("skipped").asBoolean());
         });
     }
 

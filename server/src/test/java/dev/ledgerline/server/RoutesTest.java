@@ -178,6 +178,19 @@ class RoutesTest {
     }
 
     @Test
+    void aSkippedEpochSaysSoAndARestoreSetsItBack() {
+        String table = served.create("epochs");
+        String epoch = "POST " + table + "/commits?app=scanner&epoch=";
+        served.send(epoch + 1, adds(0, 1)).expect(200);
+        served.send(epoch + 2, adds(1, 2)).expect(200);
+
+        assertThat(served.send(epoch + 2, adds(2, 3)).json()).hasToString("{\"version\":2,\"skipped\":true}");
+
+        served.send("POST " + table + "/restore", "{\"version\":1}").expect(200);
+        assertThat(served.send(epoch + 2, adds(2, 3)).json()).hasToString("{\"version\":4}");
+    }
+
+    @Test
     void theHistoryAndTheFeedTellWhatEachVersionDid() {
         String table = served.create("history");
         served.send("POST " + table + "/commits?author=ingest-7", adds(0, 2)).expect(200);

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.commit;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
@@ -87,12 +88,18 @@ public record CommitRequest(
     }
 
     /** The answer to this request, given that an earlier commit had its key. */
-    public long versionFrom(Receipt earlier) {
-        if (earlier.digest() != change.digest()) {
+    public CommitResult resultFrom(Receipt earlier) {
+        boolean skipped = earlier.digest() == ~change.digest();
+        if (!skipped && earlier.digest() != change.digest()) {
             throw LedgerlineException.badRequest("This Idempotency-Key was used for version " + earlier.version()
                     + ", with other actions. Nothing was written. Give each commit a key of its own.");
         }
-        return earlier.version();
+        return new CommitResult(earlier.version(), skipped);
+    }
+
+    /** What is remembered of this request if it is skipped at {@code version}. */
+    Receipt skippedAt(long version, long timeMillis) {
+        return new Receipt(key, ~change.digest(), version, timeMillis);
     }
 
     boolean isFor(TableState state) {

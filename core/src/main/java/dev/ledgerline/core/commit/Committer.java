@@ -1,6 +1,7 @@
 package dev.ledgerline.core.commit;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
@@ -47,22 +48,22 @@ public final class Committer {
     }
 
     /**
-     * Returns the version that the request has, now or from before.
+     * Returns the answer that the request has, now or from before.
      *
      * @param readCheck one that has been following the log already, or null to make one if the request states a read
      * @param findings the look-ups that another coordinator has done for it, if any
      */
-    public long commit(CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
+    public CommitResult commit(CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
         if (request.restoredVersion() != null) {
             checkpointer.relieve();
-            return new Restore(table, gate, request, request.restoredVersion()).run();
+            return CommitResult.at(new Restore(table, gate, request, request.restoredVersion()).run());
         }
         Attempt attempt = new Attempt(request, readCheck);
         if (findings != null) {
             attempt.resolution.assume(findings);
         }
         table.sequencer().submit(attempt);
-        return attempt.version;
+        return attempt.result;
     }
 
     private final class Attempt implements Proposal {
@@ -77,7 +78,7 @@ public final class Committer {
         private @Nullable LedgerlineException expired;
 
         private long preparedMillis;
-        private long version;
+        private CommitResult result = CommitResult.at(0);
 
         Attempt(CommitRequest request, @Nullable ReadCheck readCheck) {
             this.request = request;
@@ -144,21 +145,22 @@ public final class Committer {
             // The key comes before any conflict: a repeated remove would find its own path dead.
             Receipt earlier = key.findIn(draft.layout());
             if (earlier != null) {
-                version = request.versionFrom(earlier);
+                result = request.resultFrom(earlier);
                 return List.of();
             }
+            long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
             Entry.Epoch epoch = epoch();
             if (epoch != null
                     && draft.epochs().containsKey(epoch.app())
                     && draft.epochs().get(epoch.app()) >= epoch.number()) {
-                version = draft.version();
-                return List.of();
+                result = new CommitResult(draft.version(), true);
+                return List.of(new Entry.EpochSkipped(request.skippedAt(draft.version(), timeMillis)));
             }
             requireAdmissible(draft);
-            version = draft.version() + 1;
+            result = CommitResult.at(draft.version() + 1);
             return List.of(new Entry.Commit(
-                    version,
-                    Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis()),
+                    result.version(),
+                    timeMillis,
                     request.operation(),
                     options.author(),
                     change,

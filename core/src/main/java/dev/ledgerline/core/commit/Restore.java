@@ -115,7 +115,7 @@ final class Restore implements Proposal {
         table.requireSame(draft, request.tableId());
         Receipt earlier = key.findIn(draft.layout());
         if (earlier != null) {
-            version = request.versionFrom(earlier);
+            version = request.resultFrom(earlier).version();
             return List.of();
         }
         // This also keeps it from adding a claimed path, since a claim ends every version that lists one.

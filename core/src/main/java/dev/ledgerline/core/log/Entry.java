@@ -86,6 +86,12 @@ public sealed interface Entry {
     record Epoch(String app, long number) {}
 
     /**
+     * A commit was left out for its epoch. Its key is kept, or a late copy of it could land once a restore has set the
+     * epoch back.
+     */
+    record EpochSkipped(Receipt receipt) implements Entry {}
+
+    /**
      * A merge that may still commit.
      *
      * @param timeMillis from which its key is kept; absent in format 1, which kept none

@@ -251,10 +251,9 @@ public final class MergeDesk {
                         .withReadVersion(merge.readVersion())
                         .withOperation(request.operation())
                         .withAuthor(request.author());
-                return withReadCheck(
-                        state,
-                        check -> committer.commit(
-                                CommitRequest.ofMerge(state.id(), change, options, merge.id()), check, usable));
+                return withReadCheck(state, check -> committer
+                        .commit(CommitRequest.ofMerge(state.id(), change, options, merge.id()), check, usable)
+                        .version());
             });
         }
 

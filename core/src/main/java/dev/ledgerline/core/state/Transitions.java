@@ -89,6 +89,9 @@ public final class Transitions {
         } else if (entry instanceof Entry.Dropped dropped) {
             Identity identity = state.requireIdentity().after(dropped);
             return emptied(state, state.version(), state.timeMillis(), identity, upkeep);
+        } else if (entry instanceof Entry.EpochSkipped skipped) {
+            Layout layout = state.layout();
+            return state.withLayout(layout.withReceipts(plus(layout.receipts(), List.of(skipped.receipt()))));
         } else if (entry instanceof Entry.MergeOpened opened) {
             return openMerge(state, opened);
         } else if (entry instanceof Entry.MergeAbandoned abandoned) {

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
@@ -46,14 +47,14 @@ final class Commits {
         return new ChangeBuilder(state.definition(), storage.runs(), state.slot(), storage.resources());
     }
 
-    long commit(Change change, CommitOptions options) {
+    CommitResult commit(Change change, CommitOptions options) {
         TableState known = table.head().peek();
         TableState state = known.exists() && known.id().equals(pin.id()) ? known : table.current();
         return send(state, CommitRequest.of(state.id(), change, options, storage.platform()));
     }
 
     /** The lines are read by the columns that this process knows of, and again if the sequencer knows better. */
-    long commitLines(byte[] lines, int length, CommitOptions options) {
+    CommitResult commitLines(byte[] lines, int length, CommitOptions options) {
         TableState known = table.head().peek();
         if (!known.exists() || !pin.allows(known.id())) {
             return commit(read(table.current(), lines, length), options);
@@ -61,10 +62,10 @@ final class Commits {
         try {
             CommitRequest request =
                     CommitRequest.of(known.id(), read(known, lines, length), options, storage.platform());
-            long version = send(
+            CommitResult result = send(
                     known, request.readByColumns(known.definition().schema().size()));
             pin.require(known.id());
-            return version;
+            return result;
         } catch (LedgerlineException e) {
             if (!REFUSALS.contains(e.code())) {
                 throw e;
@@ -84,12 +85,13 @@ final class Commits {
         }
     }
 
-    private long send(TableState state, CommitRequest commit) {
+    private CommitResult send(TableState state, CommitRequest commit) {
         Change change = commit.change();
         Indexing.ahead(storage, planner, state, change);
         boolean isSmall = change.addCount() + change.removeCount() <= URGENT_ACTIONS;
         try (Cores.Urgent unused = isSmall ? storage.resources().cores().urgent() : null) {
-            return router.send(new Request.Commit(commit, scout.ofCommit(change)));
+            Request.Answer answer = router.ask(new Request.Commit(commit, scout.ofCommit(change)));
+            return new CommitResult(answer.number(), answer.skipped());
         }
     }
 
@@ -112,7 +114,7 @@ final class Commits {
         // A repeat gets its answer even if the version has expired since.
         Receipt earlier = new KeySearch(storage, request.key()).findIn(head.layout());
         if (earlier != null) {
-            return request.versionFrom(earlier);
+            return request.resultFrom(earlier).version();
         }
         table.versions().requireRetained(head, version);
         return router.send(new Request.Commit(request));

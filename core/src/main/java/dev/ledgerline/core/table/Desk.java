@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.commit.CommitRequest;
@@ -74,7 +75,7 @@ final class Desk {
         return Objects.requireNonNullElse(earlier.get(), id);
     }
 
-    long commit(CommitRequest request, @Nullable Findings findings) {
+    CommitResult commit(CommitRequest request, @Nullable Findings findings) {
         return committer.commit(request, null, findings);
     }
 

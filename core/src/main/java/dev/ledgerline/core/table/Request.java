@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.log.Entry;
@@ -17,22 +18,27 @@ sealed interface Request {
     /** The answer where there is no version or task to give. */
     long NOTHING = -1;
 
-    /** A number, and the compaction or merge, the run or the table that the request was about, if any. */
+    /** A number, and the compaction or merge, the run or the table that the request was about, if any, and whether a commit was skipped. */
     record Answer(
             long number,
             @Nullable RunId job,
             @Nullable RunRef run,
-            @Nullable String tableId) {
+            @Nullable String tableId,
+            boolean skipped) {
         static Answer of(long number) {
-            return new Answer(number, null, null, null);
+            return new Answer(number, null, null, null, false);
+        }
+
+        static Answer of(CommitResult commit) {
+            return new Answer(commit.version(), null, null, null, commit.skipped());
         }
 
         static Answer ofJob(@Nullable RunId job) {
-            return new Answer(0, job, null, null);
+            return new Answer(0, job, null, null, false);
         }
 
         static Answer ofTable(String id) {
-            return new Answer(0, null, null, id);
+            return new Answer(0, null, null, id, false);
         }
     }
 
@@ -114,7 +120,7 @@ sealed interface Request {
             @Nullable RunId ready) implements Request {
         @Override
         public Answer answer(Desk desk) {
-            return new Answer(0, null, desk.compactor().previews(lane).visit(coordinator, ready), null);
+            return new Answer(0, null, desk.compactor().previews(lane).visit(coordinator, ready), null, false);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
@@ -116,11 +117,16 @@ public final class Table {
 
     /** Commits what {@link #newChange} or {@link #accept} gave, and returns its version once that is durable. */
     public long commit(Change change, CommitOptions options) {
+        return commitForResult(change, options).version();
+    }
+
+    /** Like {@link #commit}, and tells whether it was skipped for its epoch. */
+    public CommitResult commitForResult(Change change, CommitOptions options) {
         return commits.commit(change, options);
     }
 
     /** Commits a few JSON Lines, mostly without asking the store for the newest state first. */
-    public long commitLines(byte[] lines, int length, CommitOptions options) {
+    public CommitResult commitLines(byte[] lines, int length, CommitOptions options) {
         return commits.commitLines(lines, length, options);
     }
 

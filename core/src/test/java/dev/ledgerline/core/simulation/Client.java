@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.TableFixture;
 import java.time.Instant;
@@ -55,6 +57,23 @@ final class Client {
                 Change change = TableFixture.build(builder, write.edit, write.dataChange);
                 return table.commit(stored ? storedBy(table, change) : change, options);
             }
+        });
+    }
+
+    /** Sends the last epoch again, or the next. */
+    void stream() {
+        Write write = truth.newWrite();
+        String app = "app" + random.nextInt(2);
+        long last = truth.epochsAt(truth.model.version()).getOrDefault(app, 0L);
+        write.edit = Edit.add("batch-" + write.name, 1);
+        write.options = write.options.withEpoch(app, last + Scenario.oneOf(random, 0, 1, 1));
+        byte[] lines = write.edit.jsonLines(true);
+        send(write, (table, options) -> {
+            CommitResult result = table.commitLines(lines, lines.length, options);
+            if (result.skipped()) {
+                world.referee.skipped(write, result.version());
+            }
+            return result.version();
         });
     }
 

@@ -15,7 +15,9 @@ final class CommitPromises {
     record AnAcknowledgedCommitIsDurable(Truth truth) implements Promise {
         @Override
         public void acknowledged(Write.Attempt attempt, long version) {
-            assertThat(attempt.write.versions).as(attempt.author).contains(version);
+            if (!attempt.write.skipped) {
+                assertThat(attempt.write.versions).as(attempt.author).contains(version);
+            }
         }
     }
 
@@ -96,6 +98,32 @@ final class CommitPromises {
             return truth.versionsAfter(0).stream()
                     .anyMatch(version -> !Collections.disjoint(
                             version.edit().removes(), edit.adds().keySet()));
+        }
+    }
+
+    record AnEpochIsSkippedExactlyIfTheTableHasIt(Truth truth) implements Promise {
+        @Override
+        public void landed(Truth.Version version) {
+            Write write = version.write();
+            if (write.options.app() != null) {
+                assertThat(write.options.epoch()).as(write.name).isGreaterThan(last(write, truth.model.version()));
+                assertThat(write.skipped && !truth.mayBeForgotten(write))
+                        .as("%s lands after it was skipped", write.name)
+                        .isFalse();
+            }
+        }
+
+        @Override
+        public void skipped(Write write, long version) {
+            assertThat(version).isBetween(write.versionWhenSent, truth.model.version());
+            assertThat(write.options.epoch()).as(write.name).isLessThanOrEqualTo(last(write, version));
+            if (!truth.mayBeForgotten(write)) {
+                assertThat(write.versions).as(write.name).isEmpty();
+            }
+        }
+
+        private long last(Write write, long version) {
+            return truth.epochsAt(version).getOrDefault(write.options.app(), -1L);
         }
     }
 

@@ -22,6 +22,8 @@ interface Promise {
 
     default void refused(Write.Attempt attempt, LedgerlineException refusal) {}
 
+    default void skipped(Write write, long version) {}
+
     default void served(Read read, long version, Map<String, Long> files) {}
 
     default void refused(Read read, LedgerlineException refusal) {}

@@ -35,6 +35,7 @@ final class Referee {
                 new CommitPromises.ARefusedRequestWritesNothing(truth),
                 new CommitPromises.AConflictHasACause(truth),
                 new CommitPromises.ARestoreBringsItsVersionBack(truth),
+                new CommitPromises.AnEpochIsSkippedExactlyIfTheTableHasIt(truth),
                 new MergePromises.NothingLandsOnAnOutdatedRead(truth),
                 new MergePromises.TheFirstResultOfEachTaskCounts(truth),
                 new MergePromises.AnAbandonedMergeNeverCommits(truth),
@@ -87,6 +88,11 @@ final class Referee {
             judge(promise -> promise.refused(attempt, e));
             throw e;
         }
+    }
+
+    void skipped(Write write, long version) {
+        judge(promise -> promise.skipped(write, version));
+        write.skipped = true;
     }
 
     Promise.Read newRead(Long version) {

@@ -50,6 +50,7 @@ final class Simulation {
         startClients("writer", 3, 350, Client::commit);
         startClients("reader", 2, 500, Client::read);
         startClients("operator", 2, 1500, Client::operate);
+        startClients("streamer", 1, 1000, Client::stream);
         startClients("restorer", 1, 2500, Client::restore);
         startClients("analyst", 1, 2000, merging::runMerge);
         startClients("worker", 2, 700, merging::work);

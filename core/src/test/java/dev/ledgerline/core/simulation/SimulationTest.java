@@ -35,7 +35,7 @@ class SimulationTest {
                     .as("what the seeds must have reached")
                     .containsKeys("Repaired", "CleanupAnnounced", "Resigned", "MergeAbandoned", "OUTCOME_UNKNOWN")
                     .containsKeys("VERSION_EXPIRED", "merge committed", "task leased", "data file deleted")
-                    .containsKeys("restore raced", "delete held up")
+                    .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent");
         }
     }

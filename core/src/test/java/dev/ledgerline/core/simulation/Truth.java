@@ -37,6 +37,7 @@ final class Truth {
 
     private final World world;
     private final List<Version> versions = new ArrayList<>();
+    private final List<Map<String, Long>> epochs = new ArrayList<>(List.of(Map.of()));
     private final Map<String, Write> writes = new HashMap<>();
     private final Map<String, Long> counts = new TreeMap<>();
     private Runs runs;
@@ -70,12 +71,26 @@ final class Truth {
                     Version version = new Version(commit.version(), write, commit, actionsOf(commit.change()));
                     judge.accept(version);
                     model.apply(version.edit);
+                    epochs.add(epochsAfter(write));
                     versions.add(version);
                     write.versions.add(commit.version());
                 }
             }
             nextSlotName = FOLDER + Log.nameOf(++nextSlot);
         }
+    }
+
+    /** The last epoch of each app whose files that version has. */
+    Map<String, Long> epochsAt(long number) {
+        return epochs.get((int) number);
+    }
+
+    private Map<String, Long> epochsAfter(Write write) {
+        Map<String, Long> next = new TreeMap<>(epochsAt(write.restored == null ? versions.size() : write.restored));
+        if (write.options.app() != null) {
+            next.put(write.options.app(), write.options.epoch());
+        }
+        return next;
     }
 
     Version version(long number) {

@@ -24,6 +24,7 @@ final class Write {
     CommitOptions options = CommitOptions.NONE;
     boolean dataChange = true;
     long leastSizeRead;
+    boolean skipped;
     Long restored;
     Merge merge;
 

@@ -80,6 +80,8 @@ class CommitLinesTest {
 
     private long commit(String text) {
         byte[] lines = text.getBytes(StandardCharsets.UTF_8);
-        return follower.table().commitLines(lines, lines.length, CommitOptions.NONE);
+        return follower.table()
+                .commitLines(lines, lines.length, CommitOptions.NONE)
+                .version();
     }
 }

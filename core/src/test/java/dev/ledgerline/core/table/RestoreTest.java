@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +84,23 @@ class RestoreTest {
         assertRefused(ErrorCode.CONFLICT, () -> node.table().restore(1, CommitOptions.NONE));
 
         node.assertCurrent();
+    }
+
+    @Test
+    void aLateCopyOfASkippedCommitIsSkippedAfterARestoreToo() {
+        CommitOptions epoch = CommitOptions.NONE.withEpoch("scanner", 1);
+        byte[] lines = Edit.add("copy", 1).jsonLines(true);
+        Supplier<CommitResult> copy =
+                () -> node.table().commitLines(lines, lines.length, epoch.withIdempotencyKey("k"));
+        node.send(Edit.add("original", 1), epoch);
+        assertThat(copy.get()).isEqualTo(new CommitResult(3, true));
+
+        node.table().restore(2, CommitOptions.NONE);
+        assertThat(copy.get()).isEqualTo(new CommitResult(3, true));
+
+        node.table().checkpoint(false);
+        assertThat(copy.get()).isEqualTo(new CommitResult(3, true));
+        assertThat(node.files(At.newest())).isEqualTo(cluster.model.at(2));
     }
 
     @Test

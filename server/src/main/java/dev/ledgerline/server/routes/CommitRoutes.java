@@ -31,9 +31,8 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 exchange,
                 lanes.commits(),
                 Table::newChange,
-                (table, change) -> Tables.sendVersion(exchange, 200, table.commit(change, options)),
-                (table, body) ->
-                        Tables.sendVersion(exchange, 200, table.commitLines(body.bytes(), body.length(), options)));
+                (table, change) -> exchange.sendJson(200, table.commitForResult(change, options)),
+                (table, body) -> exchange.sendJson(200, table.commitLines(body.bytes(), body.length(), options)));
     }
 
     private void restore(Exchange exchange) {
