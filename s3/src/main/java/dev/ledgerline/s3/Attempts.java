@@ -1,16 +1,16 @@
 package dev.ledgerline.s3;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.store.StoreException;
 import java.io.UncheckedIOException;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.AbortedException;
@@ -20,13 +20,15 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * The attempts at one request. The first deadline is short, because a stalled request is far more often one bad
- * connection than a slow store, and a takeover has three seconds in all. Each timeout doubles it.
+ * connection than a slow store, and a takeover has three seconds in all. Each timeout doubles it. A store that
+ * asks to slow down is working, and is asked less and less often until the deadline of the call's {@link IoClass}.
  */
 final class Attempts {
     private static final long FIRST_TIMEOUT_MILLIS = 750;
     private static final int MOST_TIMEOUTS = 3;
     private static final int MOST_ATTEMPTS = 7;
     private static final long FIRST_BACKOFF_MILLIS = 20;
+    private static final int MOST_DOUBLINGS = 7;
 
     /** The slowest transfer that the first attempt waits for: 250 kB a second. */
     private static final long BYTES_PER_MILLI = 250;
@@ -34,28 +36,31 @@ final class Attempts {
     private final String action;
     private final String location;
     private final long bytes;
-    private final LongSupplier nanoClock;
+    private final Platform platform;
+    private final long deadlineNanos;
     private int failures;
     private int timeouts;
+    private int throttled;
     private int deadConnections;
 
     /** @param bytes how much the request is expected to carry, either way */
     Attempts(String action, String location, long bytes) {
-        this(action, location, bytes, System::nanoTime);
+        this(action, location, bytes, Platform.system());
     }
 
-    Attempts(String action, String location, long bytes, LongSupplier nanoClock) {
+    Attempts(String action, String location, long bytes, Platform platform) {
         this.action = action;
         this.location = location;
         this.bytes = bytes;
-        this.nanoClock = nanoClock;
+        this.platform = platform;
+        this.deadlineNanos = platform.nanoTime() + IoClass.current().deadline().toNanos();
     }
 
     /** Repeats {@code request}, which must be safe to repeat, until it returns or fails for good. */
     <T> T run(Function<AwsRequestOverrideConfiguration, T> request) {
         while (true) {
             Duration timeout = Duration.ofMillis((FIRST_TIMEOUT_MILLIS + bytes / BYTES_PER_MILLI) << timeouts);
-            long startNanos = nanoClock.getAsLong();
+            long startNanos = platform.nanoTime();
             try (Trace.Span unused = Trace.enter(Phase.STORE)) {
                 return request.apply(AwsRequestOverrideConfiguration.builder()
                         .apiCallAttemptTimeout(timeout)
@@ -63,14 +68,14 @@ final class Attempts {
             } catch (LedgerlineException own) {
                 throw own;
             } catch (RuntimeException failure) {
-                prepareRetry(failure, nanoClock.getAsLong() - startNanos >= timeout.toNanos());
+                prepareRetry(failure, platform.nanoTime() - startNanos >= timeout.toNanos());
             }
         }
     }
 
     /** Whether an earlier attempt failed, and so may have taken effect unseen. */
     boolean isRetry() {
-        return failures + deadConnections > 0;
+        return failures + throttled + deadConnections > 0;
     }
 
     private void prepareRetry(RuntimeException failure, boolean isLate) {
@@ -90,19 +95,28 @@ final class Attempts {
             deadConnections++;
             return;
         }
-        failures++;
+        boolean isThrottled = failure instanceof S3Exception refusal
+                && (refusal.statusCode() == 503 || refusal.isThrottlingException());
+        throttled += isThrottled ? 1 : 0;
+        failures += isThrottled ? 0 : 1;
         timeouts += timedOut ? 1 : 0;
-        if (!mayPass(failure) || failures == MOST_ATTEMPTS || timeouts == MOST_TIMEOUTS) {
+        if (!mayPass(failure)
+                || failures == MOST_ATTEMPTS
+                || timeouts == MOST_TIMEOUTS
+                || (isThrottled && platform.nanoTime() - deadlineNanos >= 0)) {
             throw StoreException.failed(action, location, failure);
         }
-        if (!timedOut && failures > 1) {
-            long longest = FIRST_BACKOFF_MILLIS << (failures - 1);
-            try {
-                Thread.sleep(ThreadLocalRandom.current().nextLong(longest / 2, longest));
-            } catch (InterruptedException interrupted) {
-                Thread.currentThread().interrupt();
-                throw StoreException.failed(action, location, failure);
-            }
+        if (isThrottled || (!timedOut && failures > 1)) {
+            backOff(failure, isThrottled ? throttled : failures - 1);
+        }
+    }
+
+    private void backOff(RuntimeException failure, int doublings) {
+        long half = (FIRST_BACKOFF_MILLIS << Math.min(doublings, MOST_DOUBLINGS)) / 2;
+        try {
+            platform.sleep(Duration.ofMillis(half + Math.floorMod(platform.randomLong(), half)));
+        } catch (LedgerlineException interrupted) {
+            throw StoreException.failed(action, location, failure);
         }
     }
 
@@ -115,8 +129,8 @@ final class Attempts {
         return cause instanceof NoHttpResponseException || (cause != null && cause.getClass() == SocketException.class);
     }
 
-    /** 409 is S3's answer to conditional writes that overlap in time, and decides nothing. */
-    private static boolean mayPass(RuntimeException failure) {
+    /** 409 is S3's answer to conditional writes that overlap in time, and decides nothing. Nor does a body damaged on its way. */
+    static boolean mayPass(RuntimeException failure) {
         if (failure instanceof S3Exception refusal) {
             int status = refusal.statusCode();
             return (status >= 500 && status != 501 && status != 507)
@@ -124,7 +138,9 @@ final class Attempts {
                     || status == 409
                     || refusal.isThrottlingException()
                     || refusal.isClockSkewException()
-                    || Bucket.hasCode(refusal, "RequestTimeout");
+                    || Bucket.hasCode(refusal, "RequestTimeout")
+                    || Bucket.hasCode(refusal, "BadDigest")
+                    || Bucket.hasCode(refusal, "XAmzContentSHA256Mismatch");
         }
         return !(failure instanceof AbortedException);
     }

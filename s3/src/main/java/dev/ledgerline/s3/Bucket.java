@@ -4,27 +4,36 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** The requests that Ledgerline sends to S3, each with its retries, and what their answers mean. Thread-safe. */
 final class Bucket {
@@ -36,6 +45,16 @@ final class Bucket {
 
     /** User metadata that tells one call's write from another's, even when their bytes are equal. */
     private static final String WRITE_TOKEN = "ledgerline-write";
+
+    /**
+     * @param marked whether a delete marker was added or removed
+     * @param settled false if an earlier attempt may still land
+     */
+    record Deleted(boolean marked, boolean settled) {
+        Deleted and(Deleted other) {
+            return new Deleted(marked || other.marked, settled && other.settled);
+        }
+    }
 
     private final S3Client client;
     private final String name;
@@ -65,6 +84,7 @@ final class Bucket {
                             .formatted(location(key), Sizes.describe(length)));
         }
         String token = UUID.randomUUID().toString();
+        String md5 = md5Of(key, content);
         RequestBody body = RequestBody.fromContentProvider(
                 ContentStreamProvider.fromInputStreamSupplier(content), length, "application/octet-stream");
         Attempts attempts = new Attempts("create", location(key), length);
@@ -74,6 +94,7 @@ final class Bucket {
                         put -> put.bucket(name)
                                 .key(key)
                                 .ifNoneMatch("*")
+                                .contentMD5(md5)
                                 .metadata(Map.of(WRITE_TOKEN, token))
                                 .overrideConfiguration(timeout),
                         body);
@@ -85,6 +106,15 @@ final class Bucket {
                 return attempts.isRetry() && token.equals(tokenOf(key));
             }
         });
+    }
+
+    /** The one checksum that every S3 server compares, so that none keeps bytes that were damaged on their way. */
+    private String md5Of(String key, Supplier<InputStream> content) {
+        try (InputStream bytes = content.get()) {
+            return Md5Utils.md5AsBase64(bytes);
+        } catch (IOException | UncheckedIOException failure) {
+            throw StoreException.failed("create", location(key), failure);
+        }
     }
 
     /** Empty if there is no such object. */
@@ -140,37 +170,69 @@ final class Bucket {
         boolean ends =
                 page.isTruncated() == null ? page.hasContents() || page.hasCommonPrefixes() : !page.isTruncated();
         if (!ends) {
-            throw SdkClientException.create("The reply to a listing does not say where it goes on, or that it ends.");
+            throw unfinishedListing();
         }
         return page.toBuilder().nextContinuationToken(null).build();
     }
 
-    /** Returns false if an earlier attempt may still land. */
-    boolean delete(String key) {
-        Attempts attempts = new Attempts("delete", location(key), 0);
-        attempts.run(timeout ->
-                client.deleteObject(delete -> delete.bucket(name).key(key).overrideConfiguration(timeout)));
-        return !attempts.isRetry();
+    /** The versions and delete markers after a key, or after one version of it. */
+    ListObjectVersionsResponse listVersions(String prefix, String afterKey, @Nullable String afterId, int count) {
+        return new Attempts("list", location(prefix), (long) count * BYTES_PER_KEY).run(timeout -> {
+            ListObjectVersionsResponse page = client.listObjectVersions(list -> list.bucket(name)
+                    .prefix(prefix)
+                    .keyMarker(afterKey.isEmpty() ? null : afterKey)
+                    .versionIdMarker(afterId)
+                    .maxKeys(count)
+                    .encodingType(EncodingType.URL)
+                    .overrideConfiguration(timeout));
+            if (page.isTruncated() == null || (page.isTruncated() && page.nextKeyMarker() == null)) {
+                throw unfinishedListing();
+            }
+            return page;
+        });
     }
 
-    /** Up to {@link #MOST_KEYS} keys without control characters. Returns false if an earlier attempt may still land. */
-    boolean deleteAll(List<String> keys) {
-        List<ObjectIdentifier> objects = keys.stream()
-                .map(key -> ObjectIdentifier.builder().key(key).build())
-                .toList();
+    private static SdkClientException unfinishedListing() {
+        return SdkClientException.create("The reply to a listing does not say where it goes on, or that it ends.");
+    }
+
+    Deleted delete(ObjectIdentifier object) {
+        Attempts attempts = new Attempts("delete", location(object.key()), 0);
+        DeleteObjectResponse reply = attempts.run(timeout -> client.deleteObject(delete -> delete.bucket(name)
+                .key(object.key())
+                .versionId(object.versionId())
+                .overrideConfiguration(timeout)));
+        return new Deleted(Boolean.TRUE.equals(reply.deleteMarker()), !attempts.isRetry());
+    }
+
+    /** Like {@link #delete}, for up to {@link #MOST_KEYS} keys without control characters. */
+    Deleted deleteAll(List<ObjectIdentifier> objects) {
         // Deleting takes a server far longer than sending the keys does.
-        Attempts attempts = new Attempts("delete from", location(), 10L * keys.size() * BYTES_PER_KEY);
-        attempts.run(timeout -> {
-            DeleteObjectsResponse reply = client.deleteObjects(delete -> delete.bucket(name)
-                    .delete(what -> what.objects(objects).quiet(true))
-                    .overrideConfiguration(timeout));
+        Attempts attempts = new Attempts("delete from", location(), 10L * objects.size() * BYTES_PER_KEY);
+        return attempts.run(timeout -> {
+            DeleteObjectsResponse reply = client.deleteObjects(delete ->
+                    delete.bucket(name).delete(what -> what.objects(objects)).overrideConfiguration(timeout));
             // The status is 200 even if some keys failed.
-            if (!reply.errors().isEmpty()) {
-                throw SdkClientException.create(reply.errors().get(0).toString());
+            for (S3Error error : reply.errors()) {
+                if (!"NoSuchVersion".equals(error.code())) {
+                    throw asRefusal(error);
+                }
             }
-            return reply;
+            return new Deleted(
+                    reply.deleted().stream().anyMatch(one -> Boolean.TRUE.equals(one.deleteMarker())),
+                    !attempts.isRetry());
         });
-        return !attempts.isRetry();
+    }
+
+    private static AwsServiceException asRefusal(S3Error error) {
+        boolean isDenied = List.of("AccessDenied", "InvalidRequest").contains(String.valueOf(error.code()));
+        return S3Exception.builder()
+                .statusCode(isDenied ? 403 : 500)
+                .awsErrorDetails(AwsErrorDetails.builder()
+                        .errorCode(error.code())
+                        .errorMessage(error.toString())
+                        .build())
+                .build();
     }
 
     static boolean hasCode(S3Exception refusal, String code) {
@@ -213,12 +275,7 @@ final class Bucket {
 
     /** Has attempts of its own: it may draw the very connection that the server closed after refusing the write. */
     private String tokenOf(String key) {
-        return head(key)
-                .orElseThrow(() -> new StoreException(location(key)
-                        + " was deleted while it was being created, so its writer is unknown. Try again."))
-                .metadata()
-                .entrySet()
-                .stream()
+        return head(key).orElseThrow(() -> StoreException.vanished(location(key))).metadata().entrySet().stream()
                 .filter(entry -> entry.getKey().equalsIgnoreCase(WRITE_TOKEN))
                 .map(Map.Entry::getValue)
                 .findAny()

@@ -21,7 +21,8 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** The process's SDK clients: one for each endpoint and region, kept for as long as the process lives. */
 final class S3Clients {
-    static final int MOST_CONNECTIONS = 96;
+    /** More than the I/O scheduler uses, so that calls queue there, by class, and never in this pool. */
+    static final int MOST_CONNECTIONS = 192;
 
     /** Below this, asking before sending costs a round trip and saves nothing. */
     private static final long EXPECT_CONTINUE_FROM_BYTES = 4 << 20;

@@ -33,11 +33,13 @@ final class S3Store implements Store {
     private static final long USUAL_WHOLE_READ_BYTES = 64 << 10;
 
     private final Bucket bucket;
+    private final Deletions deletions;
     private final @Nullable RangeCache cache;
     private final @Nullable KeptCopies copies;
 
     S3Store(Bucket bucket, @Nullable Resources resources) {
         this.bucket = bucket;
+        this.deletions = new Deletions(bucket);
         this.cache = resources == null ? null : new RangeCache(bucket, resources);
         this.copies = resources == null || cache == null ? null : new KeptCopies(bucket, cache, resources);
     }
@@ -173,25 +175,12 @@ final class S3Store implements Store {
         return steps;
     }
 
+    /** A longer name can be no object's, and S3 would refuse its whole batch. */
     @Override
     public boolean delete(List<String> names) {
-        boolean settled = true;
-        List<String> batch = new ArrayList<>();
-        for (String name : names) {
-            if (Names.checked(name).getBytes(UTF_8).length > LONGEST_KEY_BYTES) {
-                // There can be no such object, and S3 would refuse the whole batch.
-                continue;
-            }
-            // A batch is XML, which cannot carry control characters.
-            if (name.chars().anyMatch(unit -> Character.isISOControl(unit) || unit >= 0xFFFE)) {
-                settled &= bucket.delete(name);
-            } else {
-                batch.add(name);
-            }
-        }
-        for (int from = 0; from < batch.size(); from += Bucket.MOST_KEYS) {
-            settled &= bucket.deleteAll(batch.subList(from, Math.min(batch.size(), from + Bucket.MOST_KEYS)));
-        }
+        boolean settled = deletions.delete(names.stream()
+                .filter(name -> Names.checked(name).getBytes(UTF_8).length <= LONGEST_KEY_BYTES)
+                .toList());
         names.forEach(this::distrust);
         return settled;
     }

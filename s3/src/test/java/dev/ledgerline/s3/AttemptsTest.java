@@ -3,13 +3,14 @@ package dev.ledgerline.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.table.ManualClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.hc.client5.http.impl.ConnectionShutdownException;
 import org.junit.jupiter.api.Test;
@@ -20,9 +21,9 @@ import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 class AttemptsTest {
-    private final AtomicLong nowNanos = new AtomicLong();
+    private final ManualClock clock = new ManualClock(1);
     private final List<Long> timeoutsMillis = new ArrayList<>();
-    private final Attempts attempts = new Attempts("read", "s3://bucket/key", 0, nowNanos::get);
+    private final Attempts attempts = new Attempts("read", "s3://bucket/key", 0, clock);
 
     /** What the SDK's HTTP client throws when it is aborted while it waits for a pooled connection, or connects. */
     static Stream<RuntimeException> untranslated() {
@@ -93,10 +94,35 @@ class AttemptsTest {
         assertThat(timeoutsMillis).hasSize(1);
     }
 
+    @Test
+    void aMinuteOfThrottlingFailsNoCallAndIsNotMadeWorse() {
+        long endMillis = clock.nowMillis() + 60_000;
+
+        String answer = attempts.run(settings -> clock.nowMillis() < endMillis ? slowDown() : "read");
+
+        assertThat(answer).isEqualTo("read");
+        assertThat(timeoutsMillis).hasSizeLessThan(60);
+    }
+
+    @Test
+    void throttlingEndsACallOfTheLogAtItsDeadline() {
+        long startMillis = clock.nowMillis();
+        Attempts ofLog = IoClass.LOG.call(() -> new Attempts("create", "s3://bucket/slot", 0, clock));
+
+        assertThatThrownBy(() -> ofLog.run(settings -> slowDown())).isInstanceOf(StoreException.class);
+
+        assertThat(clock.nowMillis() - startMillis).isBetween(3000L, 6000L);
+    }
+
+    private String slowDown() {
+        timeoutsMillis.add(0L);
+        throw S3Exception.builder().statusCode(503).build();
+    }
+
     private String fail(AwsRequestOverrideConfiguration settings, Duration beforeDeadline, RuntimeException failure) {
         Duration timeout = settings.apiCallAttemptTimeout().orElseThrow();
         timeoutsMillis.add(timeout.toMillis());
-        nowNanos.addAndGet(timeout.minus(beforeDeadline).toNanos());
+        clock.advance(timeout.minus(beforeDeadline));
         throw failure;
     }
 }

@@ -84,6 +84,21 @@ class S3FaultTest {
     }
 
     @Test
+    void aWriteCarriesItsChecksumAndIsRepeatedIfThatDoesNotMatch() {
+        relay.script(error(400, "BadDigest"));
+
+        assertThat(store.create("slot", text("x"))).isTrue();
+        try (Upload upload = store.upload("part")) {
+            upload.write(text("x"));
+            upload.finish();
+        }
+
+        assertThat(relay.requests())
+                .hasSize(3)
+                .allMatch(head -> head.contains("Content-MD5: ndTkYSaMgDT1yFZOFVxnpg=="));
+    }
+
+    @Test
     void throttlingIsKnownByItsCodeAsWellAsItsStatus() {
         relay.script(error(400, "ThrottlingException"), error(429, "Unheard"));
 
@@ -218,7 +233,9 @@ class S3FaultTest {
         relay.script(error(404, "NoSuchKey"), answer(200, ""), answer(200, ""));
 
         assertFailsWith(
-                ErrorCode.BAD_REQUEST, "created the same object twice", () -> StoreCheck.run(store, Platform.system()));
+                ErrorCode.BAD_REQUEST,
+                "created the same object twice",
+                new StoreCheck(store, Platform.system())::require);
     }
 
     @Test

@@ -47,8 +47,8 @@ public final class S3Server {
     private final Process process;
     private final S3Client client;
 
-    private S3Server() throws IOException, InterruptedException {
-        process = launch();
+    private S3Server(String provider) throws IOException, InterruptedException {
+        process = launch(provider);
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
         awaitListening();
         client = clientFor(endpoint);
@@ -58,17 +58,27 @@ public final class S3Server {
     public static synchronized S3Server shared() {
         if (shared == null) {
             System.setProperty("aws.disableEc2Metadata", "true");
-            try {
-                shared = new S3Server();
-            } catch (IOException | InterruptedException failure) {
-                throw new IllegalStateException("S3Proxy did not start.", failure);
-            }
+            shared = start("filesystem");
             System.setProperty("aws.endpointUrlS3", shared.endpoint.toString());
             System.setProperty("aws.region", "us-east-1");
             System.setProperty("aws.accessKeyId", ACCESS_KEY);
             System.setProperty("aws.secretAccessKey", SECRET_KEY);
         }
         return shared;
+    }
+
+    /** A further server, which keeps its objects in memory. Only such a one has versioned buckets. */
+    static S3Server inMemory() {
+        shared();
+        return start("transient");
+    }
+
+    private static S3Server start(String provider) {
+        try {
+            return new S3Server(provider);
+        } catch (IOException | InterruptedException failure) {
+            throw new IllegalStateException("S3Proxy did not start.", failure);
+        }
     }
 
     /** An empty store, in a bucket of its own. */
@@ -103,14 +113,14 @@ public final class S3Server {
                 .build();
     }
 
-    private Process launch() throws IOException {
+    private Process launch(String provider) throws IOException {
         String settings = String.join(
                 "\n",
                 "s3proxy.endpoint=" + endpoint,
                 "s3proxy.authorization=aws-v2-or-v4",
                 "s3proxy.identity=" + ACCESS_KEY,
                 "s3proxy.credential=" + SECRET_KEY,
-                "jclouds.provider=filesystem",
+                "jclouds.provider=" + provider,
                 "jclouds.identity=unused",
                 "jclouds.credential=unused",
                 "jclouds.filesystem.basedir=" + Files.createDirectory(home.resolve("objects")));

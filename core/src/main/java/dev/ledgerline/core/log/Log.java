@@ -1,6 +1,7 @@
 package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Resources;
@@ -93,7 +94,7 @@ public final class Log {
     /** Reads the first slot, which is small and never deleted, to learn whether the store answers and how fast. */
     public void sound() {
         long startNanos = resources.platform().nanoTime();
-        watched(() -> Optional.ofNullable(store.read(nameOf(0))));
+        IoClass.LOG.run(() -> watched(() -> Optional.ofNullable(store.read(nameOf(0)))));
         roundTripNanos = Math.min(resources.platform().nanoTime() - startNanos, roundTripNanos * 5 / 4 + 100_000);
     }
 
@@ -211,7 +212,7 @@ public final class Log {
     /** Like {@link #fill(Slot)}, for a slot that has been sealed into {@code bytes}. */
     public boolean fill(Slot slot, byte[] bytes) {
         String name = nameOf(slot.number());
-        if (!store.create(name, ByteBuffer.wrap(bytes))) {
+        if (!IoClass.LOG.call(() -> store.create(name, ByteBuffer.wrap(bytes)))) {
             if (!Arrays.equals(bytes, store.read(name))) {
                 return false;
             }

@@ -55,6 +55,10 @@ public final class Roots {
         return root;
     }
 
+    public boolean exists(RootName name) {
+        return store.size(name.objectName()) >= 0;
+    }
+
     public void makeDurable(RootName name) {
         store.makeDurable(name.objectName());
     }

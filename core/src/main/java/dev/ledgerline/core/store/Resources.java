@@ -1,5 +1,6 @@
 package dev.ledgerline.core.store;
 
+import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.memory.MemoryBudget;
@@ -9,7 +10,13 @@ import java.nio.file.Path;
 
 /** What one process has, for all its tables together. */
 public record Resources(
-        Platform platform, Cores cores, MemoryBudget memory, Cache cache, Allowance replays, LocalDisk disk)
+        Platform platform,
+        Cores cores,
+        MemoryBudget memory,
+        Cache cache,
+        Allowance replays,
+        LocalDisk disk,
+        IoScheduler io)
         implements AutoCloseable {
 
     /** The rest is for the collector to work in, and for what is not counted: libraries and short-lived objects. */
@@ -49,7 +56,8 @@ public record Resources(
                 new MemoryBudget(budget, platform),
                 new Cache(counted - budget, platform),
                 replays,
-                disk);
+                disk,
+                new IoScheduler(platform));
     }
 
     private static Cores coresFor(long heapBytes) {

@@ -3,43 +3,143 @@ package dev.ledgerline.core.store;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.platform.Platform;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
 
 /**
- * Tries out what the log's safety rests on. Some S3 servers and proxies accept {@code If-None-Match} and overwrite
- * anyway, which would silently replace acknowledged commits. No quick test can prove that a race has one winner.
+ * Tries out what the log's safety rests on. Some S3 servers and proxies accept {@code If-None-Match} and overwrite anyway,
+ * or look first and write later, which would silently replace acknowledged commits. A few races catch most of those, but
+ * prove nothing. It leaves no object behind. Thread-safe.
  */
 public final class StoreCheck {
-    private StoreCheck() {}
+    private static final int RACERS = 8;
+    private static final int MOST_RACES = 4;
 
-    /** Creates and deletes one small object. */
-    public static void run(Store store, Platform platform) {
-        String name = ".ledgerline-check-" + Long.toHexString(platform.randomLong());
-        byte[] first = {1};
-        byte[] second = {2};
-        try {
-            require(store, store.read(name) == null, "it returned an object that was never written");
-            require(store, store.create(name, ByteBuffer.wrap(first)), "it refused to create a new object");
-            require(store, !store.create(name, ByteBuffer.wrap(second)), "it created the same object twice");
-            require(store, Arrays.equals(store.read(name), first), "it did not return what was written first");
-            require(store, store.list(name, "", 1).contains(name), "it did not list an object just written");
-        } catch (RuntimeException failure) {
-            deleteAfter(failure, store, name);
-            throw failure;
-        }
-        store.delete(List.of(name));
+    /** No further race begins after this. */
+    private static final Duration RACING_TIME = Duration.ofMillis(400);
+
+    private static final Duration LONGEST_RACE = Duration.ofMinutes(5);
+
+    private final Store store;
+    private final Platform platform;
+    private final Lock running;
+    private volatile boolean passed;
+
+    public StoreCheck(Store store, Platform platform) {
+        this.store = store;
+        this.platform = platform;
+        this.running = platform.newLock();
     }
 
-    private static void deleteAfter(RuntimeException failure, Store store, String name) {
+    /** Runs the check unless it has passed. */
+    public void require() {
+        if (passed) {
+            return;
+        }
+        running.lock();
         try {
-            store.delete(List.of(name));
-        } catch (StoreException alsoFailed) {
+            if (!passed) {
+                run();
+                passed = true;
+            }
+        } finally {
+            running.unlock();
+        }
+    }
+
+    private void run() {
+        List<String> names = new ArrayList<>();
+        try {
+            createInTurn(newName(names));
+            long startNanos = platform.nanoTime();
+            for (int race = 0; race < MOST_RACES && platform.nanoTime() - startNanos < RACING_TIME.toNanos(); race++) {
+                race(newName(names));
+            }
+        } catch (RuntimeException failure) {
+            deleteAfter(failure, names);
+            throw failure;
+        }
+        store.delete(names);
+    }
+
+    private String newName(List<String> names) {
+        String name = ".ledgerline-check-" + Long.toHexString(platform.randomLong());
+        names.add(name);
+        return name;
+    }
+
+    private void createInTurn(String name) {
+        require(store.read(name) == null, "it returned an object that was never written");
+        require(create(name, 1), "it refused to create a new object");
+        require(!create(name, 2), "it created the same object twice");
+        require(holds(name, 1), "it did not return what was written first");
+        require(store.list(name, "", 1).contains(name), "it did not list an object just written");
+    }
+
+    /** A racer that fails says nothing: some servers hang up on the losers. */
+    private void race(String name) {
+        Queue<Integer> winners = new ConcurrentLinkedQueue<>();
+        Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
+        Semaphore ready = new Semaphore(0);
+        Semaphore go = new Semaphore(0);
+        Semaphore done = new Semaphore(0);
+        for (int i = 0; i < RACERS; i++) {
+            int racer = i;
+            platform.start(() -> {
+                try {
+                    ready.release();
+                    if (platform.acquire(go, LONGEST_RACE) && create(name, racer)) {
+                        winners.add(racer);
+                    }
+                } catch (RuntimeException failure) {
+                    failures.add(failure);
+                } finally {
+                    done.release();
+                }
+            });
+        }
+        awaitAll(ready);
+        go.release(RACERS);
+        awaitAll(done);
+        require(winners.size() <= 1, winners.size() + " of " + RACERS + " racing creates of one object succeeded");
+        if (winners.isEmpty() && !failures.isEmpty()) {
+            throw failures.element();
+        }
+        require(!winners.isEmpty(), "it refused all racing creates of a new object");
+        require(holds(name, winners.element()), "it did not return what the winner of a race wrote");
+    }
+
+    private void awaitAll(Semaphore racers) {
+        for (int i = 0; i < RACERS; i++) {
+            if (!platform.acquire(racers, LONGEST_RACE)) {
+                throw new StoreException("The check of the store " + store.location() + " did not end. Try again.");
+            }
+        }
+    }
+
+    private boolean create(String name, int content) {
+        return store.create(name, ByteBuffer.wrap(new byte[] {(byte) content}));
+    }
+
+    private boolean holds(String name, int content) {
+        return Arrays.equals(store.read(name), new byte[] {(byte) content});
+    }
+
+    private void deleteAfter(RuntimeException failure, List<String> names) {
+        try {
+            store.delete(names);
+        } catch (LedgerlineException alsoFailed) {
             failure.addSuppressed(alsoFailed);
         }
     }
 
-    private static void require(Store store, boolean held, String problem) {
+    private void require(boolean held, String problem) {
         if (!held) {
             throw LedgerlineException.badRequest(("The store %s does not honour create-if-absent: %s. Commits could be"
                             + " lost on it. Use a directory with hard links, or an S3 server with conditional writes"

@@ -2,11 +2,16 @@ package dev.ledgerline.core.store;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The store failed or did not answer. A write that fails so may have happened, or may still happen. */
 public final class StoreException extends LedgerlineException {
     private static final long serialVersionUID = 1;
+
+    /** How Linux, macOS and S3 servers say so. The JDK gives an error's text alone. */
+    private static final Pattern FULL =
+            Pattern.compile("(?i)no space left|quota ?exceeded|StorageFull|Status Code: 507|exceeded.{0,20}quota");
 
     public StoreException(String detail) {
         this(detail, null);
@@ -27,5 +32,16 @@ public final class StoreException extends LedgerlineException {
     /** For an upload, whose name was meant to be unique. */
     public static StoreException taken(String location) {
         return new StoreException("Could not upload " + location + ", because it exists. Try again with a new name.");
+    }
+
+    /** For a create that was refused, and cannot tell whether it met itself. */
+    public static StoreException vanished(String location) {
+        return new StoreException(
+                location + " was deleted while it was being created, so its writer is unknown. Try again.");
+    }
+
+    /** Whether the store has no room left, or no quota. */
+    boolean isFull() {
+        return FULL.matcher(detail()).find();
     }
 }

@@ -14,18 +14,31 @@ public final class Stores {
         return find(location, null);
     }
 
-    /** Ranged reads of a remote store go through the local disk. Writes nothing. */
+    /**
+     * For a store of tables. It is checked before the first write, and the calls to a remote one are scheduled. Writes
+     * nothing.
+     */
     public static Store open(String location, Resources resources) {
-        return find(location, resources);
+        return checked(find(location, resources), resources);
     }
 
     /**
-     * For a process that will write the log: opens the store, and refuses one that does not honour create-if-absent.
+     * Refuses at once a store that does not honour create-if-absent. One that can be read but takes no writes, such as a
+     * full one, is checked once it does.
      */
     public static Store openChecked(String location, Resources resources) {
-        Store store = open(location, resources);
-        StoreCheck.run(store, resources.platform());
+        CheckedStore store = checked(find(location, resources), resources);
+        store.checkIfWritable();
         return store;
+    }
+
+    /** Sends a store's calls through the process's scheduler if they are requests. A directory's are system calls. */
+    public static Store scheduled(Store store, Resources resources) {
+        return store.isRemote() ? new ScheduledStore(store, resources.io()) : store;
+    }
+
+    private static CheckedStore checked(Store store, Resources resources) {
+        return new CheckedStore(scheduled(store, resources), new StoreCheck(store, resources.platform()));
     }
 
     private static Store find(String location, @Nullable Resources resources) {

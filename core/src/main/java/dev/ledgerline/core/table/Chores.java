@@ -1,10 +1,13 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Ballast;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.upkeep.Cleaner;
 import dev.ledgerline.core.upkeep.Compactor;
 import java.time.Duration;
@@ -21,7 +24,9 @@ import org.slf4j.LoggerFactory;
 final class Chores {
     private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
+    private static final Duration CHECK_ROOT_EVERY = Duration.ofSeconds(30);
 
+    private final Store root;
     private final TableLog table;
     private final Desk desk;
     private final Router router;
@@ -34,7 +39,16 @@ final class Chores {
     private final Map<String, Long> notBeforeNanos = new ConcurrentHashMap<>();
     private final AtomicLong failedRounds = new AtomicLong();
 
-    Chores(TableLog table, Desk desk, Router router, Feed feed, Recovery recovery, Warmer warmer, Peers peers) {
+    Chores(
+            Store root,
+            TableLog table,
+            Desk desk,
+            Router router,
+            Feed feed,
+            Recovery recovery,
+            Warmer warmer,
+            Peers peers) {
+        this.root = root;
         this.table = table;
         this.desk = desk;
         this.router = router;
@@ -90,10 +104,10 @@ final class Chores {
     }
 
     void watch() {
-        round("takeover", () -> {
+        round("takeover", () -> Ballast.forTakeover(root).releasingOnFailure(() -> {
             watch.look();
             return true;
-        });
+        }));
     }
 
     void clean() {
@@ -101,7 +115,14 @@ final class Chores {
         if (state.identity() != null && table.head().leads(state)) {
             round("cleanup", () -> {
                 rest("cleanup", Cleaner.period(state.definition()));
-                desk.cleaner().run();
+                return Ballast.forFreeing(root).releasingOnFailure(() -> {
+                    IoClass.UPKEEP.run(desk.cleaner()::run);
+                    return true;
+                });
+            });
+            round("check of the newest root", () -> {
+                rest("check of the newest root", CHECK_ROOT_EVERY);
+                desk.checkpointer().replaceLostRoot();
                 return true;
             });
         }

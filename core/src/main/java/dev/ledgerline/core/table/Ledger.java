@@ -11,6 +11,7 @@ import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
@@ -45,6 +46,7 @@ public final class Ledger implements AutoCloseable {
     private static final long MAX_TAIL_BYTES = 8 << 20;
     private static final Duration STORE_SILENCE = Duration.ofSeconds(1);
     private static final Duration DISCOVER_EVERY = Duration.ofSeconds(5);
+    private static final Duration RESTORE_BALLAST_EVERY = Duration.ofMinutes(1);
 
     /** Up to ten times as long if there are many tables. */
     private static final Duration LEASE_PAUSE = Duration.ofMillis(100);
@@ -56,6 +58,7 @@ public final class Ledger implements AutoCloseable {
     private final Map<String, OpenTable> tables = new ConcurrentSkipListMap<>();
     private final AtomicInteger leaseTurn = new AtomicInteger();
     private volatile long nextDiscoveryNanos;
+    private volatile long nextBallastNanos;
 
     public Ledger(Store root, Resources resources, Peers peers) {
         this.root = root;
@@ -63,6 +66,7 @@ public final class Ledger implements AutoCloseable {
         this.peers = peers;
         this.planner = new Planner(resources);
         this.nextDiscoveryNanos = resources.platform().nanoTime();
+        this.nextBallastNanos = nextDiscoveryNanos;
     }
 
     /**
@@ -234,6 +238,25 @@ public final class Ledger implements AutoCloseable {
         if (resources.platform().nanoTime() - nextDiscoveryNanos >= 0) {
             nextDiscoveryNanos = resources.platform().nanoTime() + DISCOVER_EVERY.toNanos();
             namesInStore().forEach(this::opened);
+        }
+    }
+
+    /** Keeps room in the store for vacuum's claim of the largest run of removal records. */
+    void restoreBallast() {
+        List<TableState> led = tables.values().stream()
+                .map(table -> table.log().head())
+                .flatMap(head -> Stream.of(head.peek()).filter(head::leads))
+                .toList();
+        if (!led.isEmpty() && resources.platform().nanoTime() - nextBallastNanos >= 0) {
+            nextBallastNanos = resources.platform().nanoTime() + RESTORE_BALLAST_EVERY.toNanos();
+            Ballast.forTakeover(root).restore(0);
+            Ballast.forAlter(root).restore(0);
+            Ballast.forFreeing(root)
+                    .restore(led.stream()
+                            .flatMap(state -> state.layout().removals().stream())
+                            .mapToLong(run -> run.ref().bytes())
+                            .max()
+                            .orElse(0));
         }
     }
 

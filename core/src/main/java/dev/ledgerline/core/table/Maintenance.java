@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.core.platform.Daemons;
+import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.upkeep.Compactor.Lane;
@@ -63,6 +64,10 @@ public final class Maintenance implements AutoCloseable {
         maintenance.loop("discover", Duration.ofMillis(500), () -> {
             maintenance.staff();
             ledger.discover();
+            return false;
+        });
+        maintenance.loop("ballast", Duration.ofMillis(500), () -> {
+            IoClass.UPKEEP.run(ledger::restoreBallast);
             return false;
         });
         return maintenance;

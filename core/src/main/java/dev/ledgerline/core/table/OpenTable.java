@@ -17,6 +17,7 @@ final class OpenTable {
     private final TableLog table;
     private final Planner planner;
     private final Store dataFiles;
+    private final Store root;
     private final Recovery recovery;
     private final Router router;
     private final Feed feed;
@@ -30,13 +31,14 @@ final class OpenTable {
         this.table = TableLog.open(root, name, resources);
         this.planner = planner;
         this.dataFiles = root.under(name);
+        this.root = root;
         this.recovery = new Recovery(table);
         Desk desk = new Desk(table, planner, maxTailBytes);
         this.router = new Router(table, peers, desk, recovery);
         this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         Warmer warmer = new Warmer(table, planner, router, peers);
         this.scout = new Scout(table, warmer::isWarm);
-        this.chores = new Chores(table, desk, router, feed, recovery, warmer, peers);
+        this.chores = new Chores(root, table, desk, router, feed, recovery, warmer, peers);
         this.compactionLeases = new CompactionLeases(table, router);
         this.leaseGate = new LeaseGate(resources.platform()::nanoTime);
         this.verification = new SharedJob<>(resources.platform(), () -> Verifier.verify(table));
@@ -90,5 +92,9 @@ final class OpenTable {
     Optional<Lease> lease(Duration pause) {
         Supplier<Optional<Lease>> take = () -> merges(table).lease().or(compactionLeases::take);
         return table.head().leads(table.head().peek()) ? take.get() : leaseGate.ask(pause, take);
+    }
+
+    Store root() {
+        return root;
     }
 }

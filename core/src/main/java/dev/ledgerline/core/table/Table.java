@@ -18,6 +18,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.CorruptException;
 import java.time.Instant;
 import java.util.List;
@@ -140,7 +141,7 @@ public final class Table {
     }
 
     public long alter(TableChange change, CommitOptions options) {
-        return commits.alter(change, options);
+        return Ballast.forAlter(shared.root()).releasingOnFailure(() -> commits.alter(change, options));
     }
 
     /** Commits a new version with exactly the files and epochs of {@code version}. The definition stays as it is. */
@@ -219,7 +220,7 @@ public final class Table {
     }
 
     public Vacuum vacuum() {
-        return new Vacuum(table, shared.dataFiles(), router, recovery);
+        return new Vacuum(table, shared.dataFiles(), Ballast.forFreeing(shared.root()), router, recovery);
     }
 
     TableLog log() {

@@ -39,7 +39,8 @@ public final class TableSeeder {
                         resources.memory(),
                         resources.cache(),
                         resources.replays(),
-                        resources.disk()));
+                        resources.disk(),
+                        resources.io()));
         return new TableSeeder(clock, ledger, ledger.create(name, definition));
     }
 

@@ -15,6 +15,7 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.vacuum.DeadFiles;
@@ -42,13 +43,15 @@ public final class Vacuum {
     private final TableLog table;
     private final Storage storage;
     private final Store dataFiles;
+    private final Ballast ballast;
     private final Router router;
     private final Recovery recovery;
 
-    Vacuum(TableLog table, Store dataFiles, Router router, Recovery recovery) {
+    Vacuum(TableLog table, Store dataFiles, Ballast ballast, Router router, Recovery recovery) {
         this.table = table;
         this.storage = table.storage();
         this.dataFiles = dataFiles;
+        this.ballast = ballast;
         this.router = router;
         this.recovery = recovery;
     }
@@ -71,6 +74,7 @@ public final class Vacuum {
         private final Consumer<String> deleted;
         private final long startMillis = table.clock().earliestMillis();
         private final Set<RunId> done = new HashSet<>();
+        private long recordsPerRound = RECORDS_PER_ROUND;
         private long files;
 
         Pass(boolean dryRun, Consumer<String> deleted) {
@@ -83,7 +87,10 @@ public final class Vacuum {
                 try {
                     return recovery.around(this::attempt);
                 } catch (LedgerlineException e) {
-                    if (e.code() != ErrorCode.CONFLICT || ++conflicts > MAX_CONFLICTS) {
+                    if (!dryRun && recordsPerRound > 1 && ballast.releaseAfter(e)) {
+                        // The store may be full, and the ballast leaves room for the claim of one run.
+                        recordsPerRound = 1;
+                    } else if (e.code() != ErrorCode.CONFLICT || ++conflicts > MAX_CONFLICTS) {
                         throw e;
                     }
                 }
@@ -121,7 +128,7 @@ public final class Vacuum {
                 return false;
             }
             List<DatedRun> consumed = CompactionPolicy.windows(
-                            expired, run -> run.ref().rows(), RECORDS_PER_ROUND)
+                            expired, run -> run.ref().rows(), recordsPerRound)
                     .get(0);
             try (DeadFiles deadFiles = new DeadFiles(storage)) {
                 MaskedRun dead = deadFiles.among(

@@ -3,6 +3,7 @@ package dev.ledgerline.core.upkeep;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.replay.Relayout;
+import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
@@ -100,6 +101,20 @@ public final class Checkpointer {
             throw LedgerlineException.busy("Other work kept changing the runs of " + table.name() + ". Try again.");
         } finally {
             working.unlock();
+        }
+    }
+
+    /** Writes a checkpoint if the root that the log names as the newest has been deleted. */
+    public void replaceLostRoot() {
+        TableState state = table.head().peek();
+        Upkeep upkeep = state.upkeep();
+        if (!state.exists() || !table.head().leads(state) || upkeep.checkpointSlot() <= state.createdSlot()) {
+            return;
+        }
+        RootName root = new RootName(state.createdSlot(), upkeep.checkpointVersion(), upkeep.checkpointSlot());
+        if (!table.roots().exists(root)) {
+            LOG.warn("The root {} of {} is missing. Writing a checkpoint.", root.objectName(), table.name());
+            checkpointNow();
         }
     }
 

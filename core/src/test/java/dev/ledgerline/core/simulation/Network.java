@@ -3,6 +3,7 @@ package dev.ledgerline.core.simulation;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.PeerUnreachableException;
 import dev.ledgerline.core.table.Peers;
@@ -50,7 +51,8 @@ final class Network {
         if (asks) {
             machine.store.moveFarAway();
         }
-        Ledger ledger = new Ledger(machine.store, machine.resources, peersOf(machine));
+        Ledger ledger =
+                new Ledger(Stores.scheduled(machine.store, machine.resources), machine.resources, peersOf(machine));
         Coordinator replaced = coordinators.put(address, new Coordinator(machine, ledger));
         if (replaced != null) {
             replaced.machine.crash();

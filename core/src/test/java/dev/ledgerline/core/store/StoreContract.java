@@ -261,7 +261,7 @@ public abstract class StoreContract {
 
     @Test
     void theStartUpCheckPassesAndLeavesNothing() {
-        StoreCheck.run(store, Platform.system());
+        new StoreCheck(store, Platform.system()).require();
 
         assertThat(store.list("", "", 10)).isEmpty();
     }

@@ -1,5 +1,6 @@
 package dev.ledgerline.server.monitor;
 
+import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.store.LocalDisk;
 import dev.ledgerline.core.table.Ledger;
@@ -27,7 +28,7 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
 
     @Override
     public MetricSnapshots collect() {
-        return new MetricSnapshots(Stream.of(memory(), disk(), lanes(), tables())
+        return new MetricSnapshots(Stream.of(memory(), disk(), store(), lanes(), tables())
                 .flatMap(List::stream)
                 .toList());
     }
@@ -56,6 +57,18 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
                         "1 while column indexes are built.",
                         only(ledger.planner().isIndexing() ? 1 : 0)),
                 gauge("spill_cap_bytes", "The cap on both together.", only(disk.capBytes())));
+    }
+
+    private List<MetricSnapshot> store() {
+        IoScheduler io = vitals.resources().io();
+        return List.of(
+                counter("store_calls", "Calls to a remote store.", only(io.calls())),
+                counter("store_hedges", "Further copies that were sent of late calls.", only(io.hedges())),
+                gauge("store_calls_waiting", "Calls that wait for a connection.", only(io.waitingCalls())),
+                gauge(
+                        "store_background_rate_bytes",
+                        "What background work may move each second.",
+                        only(io.backgroundBytesPerSecond())));
     }
 
     private List<MetricSnapshot> lanes() {

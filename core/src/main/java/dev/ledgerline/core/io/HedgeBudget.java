@@ -1,0 +1,38 @@
+package dev.ledgerline.core.io;
+
+import dev.ledgerline.core.platform.Platform;
+
+/**
+ * How many calls may be sent twice: a share of those that the store has answered, and a few each second in which it
+ * answers any. A store that stops answering earns none, so hedges cannot feed an overload. Thread-safe.
+ */
+final class HedgeBudget {
+    static final double PER_ANSWER = 0.05;
+    static final double PER_SECOND = 20;
+    static final int MOST_SAVED = 40;
+
+    private static final double LONGEST_PAID_GAP_SECONDS = 0.25;
+
+    private final Platform platform;
+    private double saved = MOST_SAVED;
+    private long answeredNanos;
+
+    HedgeBudget(Platform platform) {
+        this.platform = platform;
+        this.answeredNanos = platform.nanoTime();
+    }
+
+    synchronized void earn() {
+        long now = platform.nanoTime();
+        double seconds = Math.min(LONGEST_PAID_GAP_SECONDS, (now - answeredNanos) / 1e9);
+        answeredNanos = now;
+        saved = Math.min(MOST_SAVED, saved + PER_ANSWER + seconds * PER_SECOND);
+    }
+
+    /** @param isEarly for a call that is not yet late, which leaves half of the savings to those that are */
+    synchronized boolean trySpend(boolean isEarly) {
+        boolean affordable = saved >= (isEarly ? MOST_SAVED / 2 : 1);
+        saved -= affordable ? 1 : 0;
+        return affordable;
+    }
+}

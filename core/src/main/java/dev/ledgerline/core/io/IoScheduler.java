@@ -1,0 +1,214 @@
+package dev.ledgerline.core.io;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.IoClass;
+import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.Trace;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+
+/**
+ * Schedules one process's calls to distant stores by their {@link IoClass}: it queues them for {@link Connections}, paces
+ * the background from a {@link ByteBudget}, and sends a small call again if it is late. Any call may throw {@link
+ * NoAnswerException}. Thread-safe.
+ */
+public final class IoScheduler {
+    /** A larger call is not sent twice. */
+    public static final int LARGEST_HEDGED_BYTES = 1 << 20;
+
+    /** A smaller call takes its time from the store's latency, not its bandwidth. It is never held back. */
+    private static final int SMALL_BYTES = 128 << 10;
+
+    /** What a late call is allowed for each byte, which is a third of the speed of one connection to S3. */
+    private static final int NANOS_PER_BYTE = 32;
+
+    private static final int MOST_HEDGES = 3;
+    private static final Duration LONG_WAIT = Duration.ofHours(1);
+
+    /** Calls that take about the same time. */
+    public enum Kind {
+        READ,
+        WRITE,
+        LIST
+    }
+
+    private final Platform platform;
+    private final Connections connections;
+    private final HedgeBudget hedgeBudget;
+    private final ByteBudget byteBudget;
+    private final Map<Kind, Latencies> ofLog = new EnumMap<>(Kind.class);
+    private final Map<Kind, Latencies> ofForeground = new EnumMap<>(Kind.class);
+    private final LongAdder calls = new LongAdder();
+    private final LongAdder hedges = new LongAdder();
+
+    public IoScheduler(Platform platform) {
+        this.platform = platform;
+        this.connections = new Connections(platform);
+        this.hedgeBudget = new HedgeBudget(platform);
+        this.byteBudget = new ByteBudget(platform);
+        for (Kind kind : Kind.values()) {
+            ofLog.put(kind, new Latencies());
+            ofForeground.put(kind, new Latencies());
+        }
+    }
+
+    /** Makes a call once, on this thread, when it is its turn. */
+    public <T> T once(long bytes, Supplier<T> call) {
+        IoClass ioClass = IoClass.current();
+        if (ioClass.isBackground() && bytes > SMALL_BYTES) {
+            byteBudget.await(bytes);
+        } else {
+            charge(bytes);
+        }
+        begin(ioClass);
+        try {
+            return call.get();
+        } finally {
+            connections.release();
+        }
+    }
+
+    /**
+     * Like {@link #once}, for a call that may run several times side by side, also after this returns. The first answer
+     * counts. A failure of the store ({@code busy}) is no answer, and is thrown only if no copy has one.
+     */
+    public <T> T hedged(Kind kind, long bytes, Supplier<T> call) {
+        IoClass ioClass = IoClass.current();
+        if (ioClass.isBackground() || bytes > LARGEST_HEDGED_BYTES) {
+            return once(bytes, call);
+        }
+        begin(ioClass);
+        return Trace.get(Phase.STORE, new Race<>(ioClass, kind, bytes, call)::run);
+    }
+
+    /** Counts bytes whose number was not known before their call. */
+    public void charge(long bytes) {
+        if (IoClass.current().isBackground()) {
+            byteBudget.charge(bytes);
+        }
+    }
+
+    /** The calls so far, without their hedges. */
+    public long calls() {
+        return calls.sum();
+    }
+
+    public long hedges() {
+        return hedges.sum();
+    }
+
+    public int waitingCalls() {
+        return connections.waiting();
+    }
+
+    public long backgroundBytesPerSecond() {
+        return byteBudget.bytesPerSecond();
+    }
+
+    private void begin(IoClass ioClass) {
+        Trace.run(Phase.STORE, () -> connections.take(ioClass));
+        calls.increment();
+    }
+
+    private record Outcome<T>(Supplier<T> result, boolean isAnswer) {}
+
+    /** The copies of one call. Each runs on a thread of its own, so that the caller can leave a stalled one behind. */
+    private final class Race<T> {
+        private final IoClass ioClass;
+        private final Kind kind;
+        private final long bytes;
+        private final Supplier<T> call;
+        private final Latencies latencies;
+        private final Queue<Outcome<T>> outcomes = new ConcurrentLinkedQueue<>();
+        private final Semaphore ended = new Semaphore(0);
+        private int running;
+        private int hedged;
+
+        Race(IoClass ioClass, Kind kind, long bytes, Supplier<T> call) {
+            this.ioClass = ioClass;
+            this.kind = kind;
+            this.bytes = bytes;
+            this.call = call;
+            this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
+        }
+
+        T run() {
+            long startNanos = platform.nanoTime();
+            long lateNanos = latencies.lateNanos() + bytes * NANOS_PER_BYTE;
+            // Every plan waits for a read of the log, and a second one costs the store next to nothing.
+            long dueNanos = ioClass == IoClass.LOG && kind == Kind.READ ? latencies.slowNanos() : lateNanos;
+            send();
+            while (true) {
+                long waitedNanos = platform.nanoTime() - startNanos;
+                boolean mayHedge =
+                        hedged < MOST_HEDGES && dueNanos < ioClass.deadline().toNanos();
+                if (platform.acquire(ended, mayHedge ? Duration.ofNanos(dueNanos - waitedNanos) : LONG_WAIT)) {
+                    Outcome<T> outcome = outcomes.remove();
+                    if (outcome.isAnswer || --running == 0) {
+                        return outcome.result.get();
+                    }
+                } else if (Thread.currentThread().isInterrupted()) {
+                    throw new NoAnswerException("the wait for the store was interrupted");
+                } else if (mayHedge) {
+                    boolean isEarly = dueNanos < lateNanos;
+                    dueNanos = tryHedge(isEarly) || !isEarly ? Math.max(2 * dueNanos, lateNanos) : lateNanos;
+                }
+            }
+        }
+
+        private boolean tryHedge(boolean isEarly) {
+            if (!hedgeBudget.trySpend(isEarly) || !connections.tryTake(ioClass)) {
+                return false;
+            }
+            hedged++;
+            hedges.increment();
+            send();
+            return true;
+        }
+
+        /** Takes over a connection from its caller. */
+        private void send() {
+            running++;
+            platform.start(() -> ioClass.run(this::attempt));
+        }
+
+        private void attempt() {
+            long startNanos = platform.nanoTime();
+            try {
+                T answer = call.get();
+                answeredIn(platform.nanoTime() - startNanos);
+                outcomes.add(new Outcome<>(() -> answer, true));
+            } catch (RuntimeException failure) {
+                boolean isBusy = failure instanceof LedgerlineException own && own.code() == ErrorCode.BUSY;
+                outcomes.add(new Outcome<>(() -> rethrow(failure), !isBusy));
+            } catch (Error fatal) {
+                outcomes.add(new Outcome<>(() -> rethrow(fatal), true));
+                throw fatal;
+            } finally {
+                connections.release();
+                ended.release();
+            }
+        }
+
+        private <E extends Throwable> T rethrow(E failure) throws E {
+            throw failure;
+        }
+
+        private void answeredIn(long nanos) {
+            hedgeBudget.earn();
+            boolean slowly = (bytes <= SMALL_BYTES || ioClass != IoClass.LOG) && latencies.add(nanos);
+            if (ioClass == IoClass.LOG) {
+                byteBudget.logAnswered(slowly);
+            }
+        }
+    }
+}

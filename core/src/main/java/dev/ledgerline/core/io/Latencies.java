@@ -1,0 +1,61 @@
+package dev.ledgerline.core.io;
+
+import java.time.Duration;
+import java.util.Arrays;
+
+/** How long one kind of small call has lately taken. Thread-safe. */
+final class Latencies {
+    /** This many calls in a row are judged together. */
+    static final int GROUP = 9;
+
+    private static final int REMEMBERED = 16 * GROUP;
+
+    /** Assumed until the first group is in. */
+    private static final long FIRST_GUESS_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** Differences below this are a busy processor's as much as the store's. */
+    private static final long NOISE_NANOS = Duration.ofMillis(3).toNanos();
+
+    private final long[] nanos = new long[REMEMBERED];
+    private long count;
+    private long medianNanos = FIRST_GUESS_NANOS;
+    private long p95Nanos = FIRST_GUESS_NANOS;
+
+    /** Follows the groups' medians down quickly and up slowly, so that an overload does not soon become usual. */
+    private long usualNanos;
+
+    /** Returns whether this call ends a group that was much slower than usual. */
+    synchronized boolean add(long tookNanos) {
+        int next = (int) (count++ % REMEMBERED);
+        nanos[next] = tookNanos;
+        if (count % GROUP != 0) {
+            return false;
+        }
+        long[] all = sorted(0, (int) Math.min(count, REMEMBERED));
+        medianNanos = all[all.length / 2];
+        p95Nanos = all[(all.length - 1) * 95 / 100];
+        long latest = sorted(next + 1 - GROUP, next + 1)[GROUP / 2];
+        usualNanos = count == GROUP
+                ? latest
+                : usualNanos
+                        + (Math.min(latest, 2 * usualNanos + NOISE_NANOS) - usualNanos)
+                                / (latest < usualNanos ? 4 : 128);
+        return latest > 2 * usualNanos + NOISE_NANOS;
+    }
+
+    /** From when a call is in the slower half by a margin. On a store without a tail, hardly any is. */
+    synchronized long slowNanos() {
+        return medianNanos * 5 / 4 + NOISE_NANOS;
+    }
+
+    /** From when a call is among the slowest twentieth. If more than that stall, they do not count. */
+    synchronized long lateNanos() {
+        return Math.max(slowNanos(), Math.min(p95Nanos, 4 * slowNanos()));
+    }
+
+    private long[] sorted(int from, int to) {
+        long[] copy = Arrays.copyOfRange(nanos, from, to);
+        Arrays.sort(copy);
+        return copy;
+    }
+}

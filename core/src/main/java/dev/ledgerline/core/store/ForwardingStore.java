@@ -1,0 +1,112 @@
+package dev.ledgerline.core.store;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every call on, for a decorator to change some. */
+abstract class ForwardingStore implements Store {
+    final Store inner;
+
+    ForwardingStore(Store inner) {
+        this.inner = inner;
+    }
+
+    @Override
+    public boolean create(String name, ByteBuffer... content) {
+        return inner.create(name, content);
+    }
+
+    @Override
+    public Upload upload(String name) {
+        return inner.upload(name);
+    }
+
+    @Override
+    public byte @Nullable [] read(String name) {
+        return inner.read(name);
+    }
+
+    @Override
+    public void read(String name, long offset, byte[] into, int at, int length) {
+        inner.read(name, offset, into, at, length);
+    }
+
+    @Override
+    public void readAhead(String name, long offset, long length) {
+        inner.readAhead(name, offset, length);
+    }
+
+    @Override
+    public boolean isRemote() {
+        return inner.isRemote();
+    }
+
+    @Override
+    public boolean keep(String name, String owner, Supplier<List<Span>> spans, byte @Nullable [] whole) {
+        return inner.keep(name, owner, spans, whole);
+    }
+
+    @Override
+    public @Nullable Copy copyOf(String name) {
+        return inner.copyOf(name);
+    }
+
+    @Override
+    public void fetchAll(List<Range> ranges) {
+        inner.fetchAll(ranges);
+    }
+
+    @Override
+    public long size(String name) {
+        return inner.size(name);
+    }
+
+    @Override
+    public void makeDurable(String name) {
+        inner.makeDurable(name);
+    }
+
+    @Override
+    public void distrust(String name) {
+        inner.distrust(name);
+    }
+
+    @Override
+    public List<String> list(String prefix, String startAfter, int limit) {
+        return inner.list(prefix, startAfter, limit);
+    }
+
+    @Override
+    public List<String> folders(String prefix) {
+        return inner.folders(prefix);
+    }
+
+    @Override
+    public boolean delete(List<String> names) {
+        return inner.delete(names);
+    }
+
+    @Override
+    public String location() {
+        return inner.location();
+    }
+
+    @Override
+    public void putFile(String name, Path source) {
+        inner.putFile(name, source);
+    }
+
+    @Override
+    public void getFile(String name, Path target) {
+        inner.getFile(name, target);
+    }
+
+    @Override
+    public OptionalLong clockMillis(String prefix) {
+        return inner.clockMillis(prefix);
+    }
+}

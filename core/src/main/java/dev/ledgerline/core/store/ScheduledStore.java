@@ -1,0 +1,122 @@
+package dev.ledgerline.core.store;
+
+import dev.ledgerline.core.io.IoScheduler;
+import dev.ledgerline.core.io.IoScheduler.Kind;
+import dev.ledgerline.core.io.NoAnswerException;
+import dev.ledgerline.core.platform.IoClass;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a store's calls through an {@link IoScheduler}. Reads and the log's creates may be sent more than once. */
+final class ScheduledStore extends ForwardingStore {
+    private static final int LISTED_NAME_BYTES = 400;
+
+    private final IoScheduler scheduler;
+
+    ScheduledStore(Store inner, IoScheduler scheduler) {
+        super(inner);
+        this.scheduler = scheduler;
+    }
+
+    @Override
+    public boolean create(String name, ByteBuffer... content) {
+        long length = Stream.of(content).mapToLong(ByteBuffer::remaining).sum();
+        if (IoClass.current() != IoClass.LOG || length > IoScheduler.LARGEST_HEDGED_BYTES) {
+            return once(name, length, () -> inner.create(name, content));
+        }
+        // A copy that is left behind may still be sending when the caller reuses its buffers.
+        ByteBuffer bytes = ByteBuffer.allocate((int) length);
+        Stream.of(content).forEach(piece -> bytes.put(piece.duplicate()));
+        AtomicInteger sent = new AtomicInteger();
+        return hedged(name, Kind.WRITE, length, () -> {
+            sent.incrementAndGet();
+            return inner.create(name, ByteBuffer.wrap(bytes.array())) || (sent.get() > 1 && holds(name, bytes.array()));
+        });
+    }
+
+    /** A refused copy may have met its twin. */
+    private boolean holds(String name, byte[] bytes) {
+        byte[] stored = inner.read(name);
+        if (stored == null) {
+            throw StoreException.vanished(location() + "/" + name);
+        }
+        boolean same = Arrays.equals(stored, bytes);
+        if (same) {
+            inner.makeDurable(name);
+        }
+        return same;
+    }
+
+    @Override
+    public byte @Nullable [] read(String name) {
+        Optional<byte[]> content = hedged(name, Kind.READ, 0, () -> Optional.ofNullable(inner.read(name)));
+        content.ifPresent(bytes -> scheduler.charge(bytes.length));
+        return content.orElse(null);
+    }
+
+    @Override
+    public long size(String name) {
+        return hedged(name, Kind.READ, 0, () -> inner.size(name));
+    }
+
+    @Override
+    public List<String> list(String prefix, String startAfter, int limit) {
+        return hedged(prefix, Kind.LIST, (long) limit * LISTED_NAME_BYTES, () -> inner.list(prefix, startAfter, limit));
+    }
+
+    @Override
+    public List<String> folders(String prefix) {
+        return hedged(prefix, Kind.LIST, 0, () -> inner.folders(prefix));
+    }
+
+    @Override
+    public boolean delete(List<String> names) {
+        return once("", 0, () -> inner.delete(names));
+    }
+
+    @Override
+    public OptionalLong clockMillis(String prefix) {
+        return hedged(prefix, Kind.LIST, 0, () -> inner.clockMillis(prefix));
+    }
+
+    @Override
+    public void putFile(String name, Path source) {
+        once(name, source.toFile().length(), () -> inner.putFile(name, source));
+    }
+
+    @Override
+    public void getFile(String name, Path target) {
+        once(name, 0, () -> inner.getFile(name, target));
+    }
+
+    private void once(String name, long bytes, Runnable call) {
+        once(name, bytes, () -> {
+            call.run();
+            return true;
+        });
+    }
+
+    private <T> T once(String name, long bytes, Supplier<T> call) {
+        return answered(name, () -> scheduler.once(bytes, call));
+    }
+
+    private <T> T hedged(String name, Kind kind, long bytes, Supplier<T> call) {
+        return answered(name, () -> scheduler.hedged(kind, bytes, call));
+    }
+
+    private <T> T answered(String name, Supplier<T> call) {
+        try {
+            return call.get();
+        } catch (NoAnswerException none) {
+            throw StoreException.failed("reach", location() + "/" + name, none);
+        }
+    }
+}

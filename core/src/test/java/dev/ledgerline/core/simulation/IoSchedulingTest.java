@@ -1,0 +1,195 @@
+package dev.ledgerline.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.core.io.IoScheduler;
+import dev.ledgerline.core.io.IoScheduler.Kind;
+import dev.ledgerline.core.platform.IoClass;
+import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.store.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+import java.util.function.DoubleSupplier;
+import org.junit.jupiter.api.Test;
+
+/** The I/O scheduler against models of stores, in simulated time. */
+class IoSchedulingTest {
+    private final Random random = new Random(1);
+    private final Scheduler scheduler = new Scheduler(new Trace());
+    private final Scheduler.Group tasks = new Scheduler.Group("process");
+    private final Platform platform = new SimulatedTime();
+    private final IoScheduler io = new IoScheduler(platform);
+    private final List<Double> waitsMillis = new ArrayList<>();
+    private double linkFreeMillis;
+    private long backgroundBytes;
+
+    @Test
+    void aLightLoadOfProbesIsHedgedEarly() {
+        run(() -> callLog(Kind.READ, 20, 100, () -> distant(25, 100)));
+
+        assertThat(percentile(99)).isLessThan(80);
+    }
+
+    @Test
+    void aHeavyLoadOfProbesIsHedgedWithinTheBudget() {
+        run(() -> callLog(Kind.READ, 400, 10, () -> distant(25, 100)));
+
+        assertThat(percentile(99)).isLessThan(100);
+        assertThat(io.hedges()).isLessThan(io.calls() / 8);
+    }
+
+    @Test
+    void lateRequestsNeverKeepTheLogWaitingForASecond() {
+        run(() -> callLog(Kind.WRITE, 50, 40, () -> distant(50, 140) + (random.nextInt(50) == 0 ? 1200 : 0)));
+
+        assertThat(percentile(100)).isLessThan(1000);
+        assertThat(io.hedges()).isLessThan(io.calls() / 10);
+    }
+
+    @Test
+    void aStoreThatOnlyFailsEarnsNoHedges() {
+        run(() -> callLog(Kind.READ, 100, 5, () -> {
+            pass(500);
+            throw new StoreException("Overloaded.");
+        }));
+
+        assertThat(io.hedges()).isLessThanOrEqualTo(40);
+    }
+
+    @Test
+    void theLogFindsAConnectionAndTheForegroundGoesNext() {
+        List<IoClass> begun = new ArrayList<>();
+        run(() -> {
+            for (IoClass ioClass : List.of(IoClass.UPKEEP, IoClass.FOREGROUND, IoClass.LOG)) {
+                for (int i = 0; i < (ioClass == IoClass.LOG ? 1 : 200); i++) {
+                    platform.start(() -> ioClass.run(() -> io.once(0, () -> begun.add(ioClass) && pass(1000))));
+                }
+                pass(1);
+            }
+            pass(20_000);
+        });
+
+        assertThat(begun).hasSize(401);
+        assertThat(begun.indexOf(IoClass.LOG)).isEqualTo(80);
+        assertThat(begun.subList(81, 241)).containsOnly(IoClass.FOREGROUND);
+    }
+
+    @Test
+    void backgroundWorkLeavesANarrowStoreToTheLog() {
+        run(() -> {
+            fillAhead(() -> throughLink(1 << 20), 2000);
+            callLog(Kind.READ, 50, 20, () -> throughLink(500));
+        });
+
+        assertThat(percentile(90)).isLessThan(30);
+        assertThat(backgroundBytes / 20).isGreaterThan(25_000_000);
+    }
+
+    @Test
+    void aStoresOwnNoiseDoesNotHoldTheBackgroundBack() {
+        run(() -> {
+            fillAhead(() -> distant(25, 100) + 12, 2000);
+            callLog(Kind.READ, 50, 12, () -> distant(25, 100));
+        });
+
+        assertThat(backgroundBytes / 10).isGreaterThan(64 << 20);
+    }
+
+    private void run(Runnable story) {
+        assertThat(scheduler.run(story, () -> {})).isNull();
+    }
+
+    private void callLog(Kind kind, int perSecond, int seconds, DoubleSupplier millis) {
+        for (int i = 0; i < perSecond * seconds; i++) {
+            platform.start(() -> {
+                double start = nowMillis();
+                try {
+                    IoClass.LOG.run(() -> io.hedged(kind, 0, () -> pass(millis.getAsDouble())));
+                    waitsMillis.add(nowMillis() - start);
+                } catch (StoreException failed) {
+                    // The test looks at what was sent.
+                }
+            });
+            pass(-Math.log(1 - random.nextDouble()) * 1000 / perSecond);
+        }
+    }
+
+    /** Twelve threads fetch a mebibyte at a time. */
+    private void fillAhead(DoubleSupplier millis, int afterMillis) {
+        for (int i = 0; i < 12; i++) {
+            platform.start(() -> IoClass.FILL_AHEAD.run(() -> {
+                pass(afterMillis);
+                while (io.once(1 << 20, () -> pass(millis.getAsDouble()))) {
+                    backgroundBytes += 1 << 20;
+                }
+            }));
+        }
+    }
+
+    /** Log-normal, and one request in 200 stalls. */
+    private double distant(double median, double p99) {
+        double stall = random.nextInt(200) == 0 ? random.nextDouble(200, 1000) : 0;
+        return median * Math.pow(p99 / median, random.nextGaussian() / 2.326) + stall;
+    }
+
+    /** 10 ms away, behind one queue that carries 66 MB a second. */
+    private double throughLink(int bytes) {
+        linkFreeMillis = Math.max(linkFreeMillis, nowMillis()) + bytes / 66_000.0;
+        return linkFreeMillis - nowMillis() + 10;
+    }
+
+    private boolean pass(double millis) {
+        platform.sleep(Duration.ofNanos((long) (millis * 1e6)));
+        return true;
+    }
+
+    private double nowMillis() {
+        return platform.nanoTime() / 1e6;
+    }
+
+    private double percentile(int percent) {
+        return waitsMillis.stream().sorted().toList().get((waitsMillis.size() - 1) * percent / 100);
+    }
+
+    private final class SimulatedTime implements Platform {
+        @Override
+        public long nowMillis() {
+            return nanoTime() / 1_000_000;
+        }
+
+        @Override
+        public long nanoTime() {
+            return scheduler.nowNanos();
+        }
+
+        @Override
+        public long randomLong() {
+            return random.nextLong();
+        }
+
+        @Override
+        public void sleep(Duration duration) {
+            scheduler.await(duration, "slept");
+        }
+
+        @Override
+        public boolean acquire(Semaphore signal, Duration timeout) {
+            scheduler.awaitSignal(signal, timeout);
+            return signal.tryAcquire();
+        }
+
+        @Override
+        public void start(Runnable job) {
+            scheduler.spawn(tasks, "started", job);
+        }
+
+        @Override
+        public Lock newLock() {
+            return new SimulatedLock(scheduler, random);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.TableFixture.NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.store.FaultyStore;
+import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.TestResources;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class FullStoreTest {
+    @Test
+    void aNewProcessReadsAFullStoreAndVacuumsIt() {
+        try (TableFixture fixture = new TableFixture(1, TableFixture.DEFINITION.withRetention(Duration.ofMinutes(1)));
+                TestResources resources = TestResources.create(96 << 20, 1 << 30, fixture.clock, Cores.inline())) {
+            fixture.store.create(NAME + "/old", ByteBuffer.allocate(1 << 20));
+            fixture.commit(Model.Edit.add("old", 1 << 20));
+            fixture.commit(Model.Edit.remove("old"));
+            fixture.ledger().restoreBallast();
+            fixture.clock.advance(Duration.ofDays(1));
+            long capacity = fixture.store.totalBytes();
+            FaultyStore full = new FaultyStore(fixture.store);
+            full.onEveryStep(step -> {
+                if (step.kind() == StoreStep.Kind.CREATE && fixture.store.totalBytes() >= capacity) {
+                    throw new StoreException("No space left on device");
+                }
+            });
+            Table table = Ledger.embedded(full, resources.resources()).table(NAME);
+            Runnable commit = () -> TableFixture.commit(table, Model.Edit.add("new", 1), true, CommitOptions.NONE);
+
+            assertThat(table.describe(At.version(2)).liveFiles()).isZero();
+            assertThatThrownBy(commit::run).isInstanceOf(LedgerlineException.class);
+            assertThat(table.vacuum().run(false, path -> {}).files()).isEqualTo(1);
+
+            assertThat(fixture.store.size(NAME + "/old")).isNegative();
+            commit.run();
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package dev.ledgerline.s3;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.store.Names;
+import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.s3.Bucket.Deleted;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Deletes objects so that their room comes free. In a versioned bucket a plain delete only adds a marker, so each version
+ * is deleted by its id instead. Such a delete, however late, cannot touch an object that is created afterwards. The
+ * bucket is known to be versioned from the first marker, which takes no further permission. Thread-safe.
+ */
+final class Deletions {
+    /** A page of versions is sized so that about this many are passed over for each that is wanted. */
+    private static final int LISTED_PER_WANTED = 100;
+
+    private record Version(String key, String id, boolean isLatest) {}
+
+    private final Bucket bucket;
+    private volatile boolean isVersioned;
+
+    Deletions(Bucket bucket) {
+        this.bucket = bucket;
+    }
+
+    /** Returns false if an attempt may still land. */
+    boolean delete(List<String> keys) {
+        boolean settled = true;
+        for (int from = 0; from < keys.size(); from += Bucket.MOST_KEYS) {
+            List<String> batch = keys.subList(from, Math.min(keys.size(), from + Bucket.MOST_KEYS));
+            if (!isVersioned) {
+                Deleted plainly = send(batch.stream().map(key -> identify(key, null)));
+                settled &= plainly.settled();
+                if (!plainly.marked()) {
+                    continue;
+                }
+                isVersioned = true;
+            }
+            settled &= deleteVersions(batch);
+        }
+        return settled;
+    }
+
+    /** The latest versions go last, so that an older one never comes to light, even after a crash. */
+    private boolean deleteVersions(List<String> keys) {
+        try {
+            List<Version> versions = versionsOf(keys);
+            boolean settled = true;
+            for (boolean latest : List.of(false, true)) {
+                settled &= send(versions.stream()
+                                .filter(version -> version.isLatest == latest)
+                                .map(version -> identify(version.key, version.id)))
+                        .settled();
+            }
+            // While versioning is suspended, every new object has the id "null".
+            return settled || versions.stream().noneMatch(version -> "null".equals(version.id));
+        } catch (StoreException failure) {
+            if (failure.getCause() instanceof S3Exception refusal && !Attempts.mayPass(refusal)) {
+                throw LedgerlineException.badRequest(
+                        ("The bucket %s keeps versions, and refuses to list or delete them (%s),"
+                                        + " so cleanup and vacuum would free nothing. Grant s3:ListBucketVersions and"
+                                        + " s3:DeleteObjectVersion, and use no Object Lock retention or MFA delete.")
+                                .formatted(bucket.location(), refusal.getMessage()));
+            }
+            throw failure;
+        }
+    }
+
+    /** Lists from just before each key that no earlier page has reached. */
+    private List<Version> versionsOf(List<String> keys) {
+        NavigableSet<String> wanted = new TreeSet<>(Names.ORDER);
+        wanted.addAll(keys);
+        String prefix = commonPrefix(wanted.first(), wanted.last());
+        List<Version> versions = new ArrayList<>();
+        String afterKey = justBefore(wanted.first());
+        String afterId = null;
+        int pageSize = LISTED_PER_WANTED;
+        while (true) {
+            ListObjectVersionsResponse page = bucket.listVersions(prefix, afterKey, afterId, pageSize);
+            List<Version> found = versionsIn(page)
+                    .filter(version -> wanted.contains(version.key))
+                    .toList();
+            versions.addAll(found);
+            String next = page.isTruncated() ? wanted.ceiling(page.nextKeyMarker()) : null;
+            if (next == null) {
+                return versions;
+            }
+            boolean skips = Names.ORDER.compare(justBefore(next), page.nextKeyMarker()) > 0;
+            afterKey = skips ? justBefore(next) : page.nextKeyMarker();
+            afterId = skips ? null : page.nextVersionIdMarker();
+            pageSize = Math.min(Bucket.MOST_KEYS, LISTED_PER_WANTED * Math.max(1, found.size()));
+        }
+    }
+
+    private static Stream<Version> versionsIn(ListObjectVersionsResponse page) {
+        return Stream.concat(
+                page.versions().stream().map(one -> new Version(one.key(), one.versionId(), one.isLatest())),
+                page.deleteMarkers().stream().map(one -> new Version(one.key(), one.versionId(), one.isLatest())));
+    }
+
+    /** A batch is XML, which cannot carry control characters. */
+    private Deleted send(Stream<ObjectIdentifier> objects) {
+        Deleted all = new Deleted(false, true);
+        List<ObjectIdentifier> batch = new ArrayList<>();
+        for (ObjectIdentifier object : objects.toList()) {
+            if (object.key().chars().anyMatch(unit -> Character.isISOControl(unit) || unit >= 0xFFFE)) {
+                all = all.and(bucket.delete(object));
+            } else {
+                batch.add(object);
+            }
+        }
+        for (int from = 0; from < batch.size(); from += Bucket.MOST_KEYS) {
+            all = all.and(bucket.deleteAll(batch.subList(from, Math.min(batch.size(), from + Bucket.MOST_KEYS))));
+        }
+        return all;
+    }
+
+    private static ObjectIdentifier identify(String key, @Nullable String versionId) {
+        return ObjectIdentifier.builder().key(key).versionId(versionId).build();
+    }
+
+    private static String justBefore(String key) {
+        return key.substring(0, key.offsetByCodePoints(key.length(), -1));
+    }
+
+    /** No longer than {@link #justBefore} the first, since some servers refuse a marker outside the prefix. */
+    private static String commonPrefix(String first, String last) {
+        String prefix = justBefore(first);
+        while (!last.startsWith(prefix)) {
+            prefix = justBefore(prefix);
+        }
+        return prefix;
+    }
+}

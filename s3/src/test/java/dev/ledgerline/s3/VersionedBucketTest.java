@@ -1,0 +1,98 @@
+package dev.ledgerline.s3;
+
+import static dev.ledgerline.s3.FaultyRelay.PASS;
+import static dev.ledgerline.s3.FaultyRelay.error;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.core.store.Store;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+
+class VersionedBucketTest {
+    private static final S3Server SERVER = S3Server.inMemory();
+
+    private final FaultyRelay relay = new FaultyRelay(SERVER);
+    private final S3Client relayed = S3Server.clientFor(relay.endpoint());
+    private final Store store = S3StoreProvider.open(SERVER.newLocation(), null, relayed);
+    private final String bucket = URI.create(store.location()).getHost();
+    private final S3Client client = S3Server.clientFor(SERVER.endpoint());
+
+    VersionedBucketTest() throws IOException {}
+
+    @BeforeEach
+    void keepVersions() {
+        client.putBucketVersioning(put ->
+                put.bucket(bucket).versioningConfiguration(config -> config.status(BucketVersioningStatus.ENABLED)));
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        client.close();
+        relayed.close();
+        relay.close();
+    }
+
+    @Test
+    void aDeleteLeavesNoVersionOrMarkerAndSparesTheNeighbours() {
+        List<String> names = IntStream.range(0, 260).mapToObj(i -> "d/" + i).toList();
+        names.forEach(name -> store.create(name, ByteBuffer.allocate(1)));
+        client.deleteObject(delete -> delete.bucket(bucket).key("store/d/1"));
+        store.create("d/1", ByteBuffer.allocate(2));
+
+        store.delete(List.of("d/10", "absent"));
+        store.delete(List.of("d/1", "d/99", "d/150"));
+
+        List<String> gone = List.of("d/1", "d/10", "d/99", "d/150");
+        assertThat(versions())
+                .containsExactlyInAnyOrderElementsOf(names.stream()
+                        .filter(name -> !gone.contains(name))
+                        .map(name -> "store/" + name)
+                        .toList());
+    }
+
+    @Test
+    void aLateCopyOfADeleteSparesTheNextObjectOfThatName() throws IOException {
+        store.create("first");
+        store.delete(List.of("first"));
+        store.create("file");
+        AtomicReference<FaultyRelay.Upstream> held = new AtomicReference<>();
+        relay.script(PASS, upstream -> {
+            held.set(upstream);
+            return new byte[0];
+        });
+
+        assertThat(store.delete(List.of("file"))).isTrue();
+        store.create("file", ByteBuffer.allocate(2));
+        held.get().forward();
+
+        assertThat(store.read("file")).hasSize(2);
+    }
+
+    @Test
+    void aBucketWhoseVersionsCannotBeDeletedIsRefusedWithTheRemedy() {
+        store.create("file");
+        relay.script(PASS, error(403, "AccessDenied"));
+
+        assertThatThrownBy(() -> store.delete(List.of("file"))).hasMessageContaining("Grant s3:ListBucketVersions");
+    }
+
+    private List<String> versions() {
+        ListObjectVersionsResponse all = client.listObjectVersions(list -> list.bucket(bucket));
+        return Stream.concat(
+                        all.versions().stream().map(one -> one.key()),
+                        all.deleteMarkers().stream().map(one -> one.key()))
+                .toList();
+    }
+}
