@@ -3,6 +3,7 @@ package dev.ledgerline.rows;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.Plan;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A coordinator on loopback, and a user of it. */
 public final class TestCluster implements AutoCloseable {
@@ -63,6 +65,12 @@ public final class TestCluster implements AutoCloseable {
             store(table).putFile(path, file);
         }
         return store(table).location() + "/" + path;
+    }
+
+    /** Commits a stored file unseen, as a client of the HTTP API can. */
+    public void commit(String table, String path, @Nullable String statistics) {
+        DataFile file = DataFile.of(path, store(table).size(path)).withStats(statistics);
+        client.table(table).commit(Actions.of(List.of(file), List.of()));
     }
 
     public List<String> select(String sql) {

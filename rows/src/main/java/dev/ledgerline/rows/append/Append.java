@@ -11,8 +11,8 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.data.Commits;
+import dev.ledgerline.rows.data.FileStatistics;
 import dev.ledgerline.rows.data.FileWriter;
-import dev.ledgerline.rows.data.Footer;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.NewFiles;
 import dev.ledgerline.rows.data.TableFolder;
@@ -67,7 +67,7 @@ public final class Append {
                     .toList();
             return new AppendReport(
                     version,
-                    Footer.rowsOf(entries),
+                    FileStatistics.rowsOf(entries),
                     entries.size(),
                     existing == null ? definition : null,
                     absent,
@@ -85,7 +85,7 @@ public final class Append {
         try (Engine engine = Engine.open()) {
             List<DataFile> entries = new Registration(engine, info).entriesOf(locations);
             return new AppendReport(
-                    commitOnce(info, entries), Footer.rowsOf(entries), entries.size(), null, List.of(), false);
+                    commitOnce(info, entries), FileStatistics.rowsOf(entries), entries.size(), null, List.of(), false);
         }
     }
 

@@ -7,14 +7,19 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.rows.data.FileScan;
+import dev.ledgerline.rows.data.FileStatistics;
 import dev.ledgerline.rows.data.Footer;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.PartitionPaths;
+import dev.ledgerline.rows.data.RowStatistics;
 import dev.ledgerline.rows.data.StoredPartitions;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Types;
-import dev.ledgerline.rows.source.ParquetSchemas;
+import dev.ledgerline.rows.parquet.ParquetGroup;
+import dev.ledgerline.rows.parquet.StoredColumn;
+import dev.ledgerline.rows.parquet.StoredSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +30,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Describes Parquet files under a table's folder as entries of the table, from their footers. */
+/** Describes Parquet files under a table's folder as entries of the table, from their footers or else their rows. */
 final class Registration {
     /** Bounds the scratch space that copies from S3 take, and DuckDB's memory. */
     private static final int BATCH_FILES = 5_000;
@@ -35,8 +40,6 @@ final class Registration {
     private final String prefix;
     private final TableDefinition table;
     private final TableFolder folder;
-
-    private record Read(LocalFile file, Footer footer) {}
 
     Registration(Engine engine, TableInfo info) {
         this.engine = engine;
@@ -53,14 +56,10 @@ final class Registration {
         for (int from = 0; from < files.size(); from += BATCH_FILES) {
             List<LocalFile> batch =
                     folder.fetch(files.subList(from, Math.min(files.size(), from + BATCH_FILES)), engine.scratch());
-            List<Footer> footers =
-                    Footer.read(table, batch.stream().map(LocalFile::path).toList());
-            Map<Object, List<Read>> bySchema = new LinkedHashMap<>();
-            for (int i = 0; i < batch.size(); i++) {
-                bySchema.computeIfAbsent(footers.get(i).schema(), unseen -> new ArrayList<>())
-                        .add(new Read(batch.get(i), footers.get(i)));
+            List<Footer> footers = Footer.read(table, LocalFile.paths(batch), LocalFile.locations(batch));
+            for (ParquetGroup group : Footer.group(engine, footers, FileScan.REMEDY)) {
+                entries.addAll(describe(group, batch, footers));
             }
-            bySchema.values().forEach(alike -> entries.addAll(describe(alike)));
             folder.release(batch);
         }
         return entries;
@@ -90,37 +89,44 @@ final class Registration {
         }
     }
 
-    private List<DataFile> describe(List<Read> alike) {
-        List<Path> paths = alike.stream().map(read -> read.file.path()).toList();
-        ParquetSchemas.Schema schema =
-                ParquetSchemas.of(engine, paths.subList(0, 1)).get(0);
-        List<Field> present = columnsOf(schema, alike.get(0).file.entry().path());
+    private List<DataFile> describe(ParquetGroup group, List<LocalFile> batch, List<Footer> footers) {
+        List<Field> present = columnsOf(
+                group.schema(), batch.get(group.positions().get(0)).entry().path());
         List<Field> storedPartitions =
                 table.partitionColumns().stream().filter(present::contains).toList();
-        List<Map<String, @Nullable String>> stored = StoredPartitions.read(engine, storedPartitions, paths);
-        return IntStream.range(0, alike.size())
+        List<Map<String, @Nullable String>> stored = StoredPartitions.read(engine, storedPartitions, group);
+        Map<Integer, FileStatistics> measured = group.footersSuffice()
+                ? Map.of()
+                : new RowStatistics(engine, table, new FileScan(engine, table, batch, List.of(group))).read();
+        List<Integer> positions = group.positions();
+        return IntStream.range(0, positions.size())
                 .parallel()
-                .filter(i -> alike.get(i).footer.rows() > 0)
-                .mapToObj(i -> describe(alike.get(i).file.entry(), alike.get(i).footer, stored.get(i)))
+                .filter(i -> footers.get(positions.get(i)).rows() > 0)
+                .mapToObj(i -> {
+                    int file = positions.get(i);
+                    FileStatistics statistics =
+                            Objects.requireNonNullElseGet(measured.get(file), footers.get(file)::statistics);
+                    return describe(batch.get(file).entry(), statistics, stored.get(i));
+                })
                 .toList();
     }
 
-    private DataFile describe(DataFile file, Footer footer, Map<String, @Nullable String> storedPartition) {
-        requireValues(footer, file.path());
+    private DataFile describe(DataFile file, FileStatistics statistics, Map<String, @Nullable String> storedPartition) {
+        requireValues(statistics, file.path());
         return file.withPartitionValues(partitionOf(file.path(), storedPartition))
-                .withStats(footer.statistics());
+                .withStats(statistics.toJson());
     }
 
     /** Other engines read a file by the table's types and names, and convert nothing. */
-    private List<Field> columnsOf(ParquetSchemas.Schema schema, String path) {
+    private List<Field> columnsOf(StoredSchema schema, String path) {
         List<Field> present = new ArrayList<>();
-        for (Field stored : schema.columns()) {
+        for (StoredColumn stored : schema.columns()) {
             Field column = table.schema().stream()
                     .filter(candidate -> candidate.physicalName().equals(stored.name()))
                     .findFirst()
                     .orElseThrow(() -> refusal(path, "has a column '" + stored.name() + "', which the table lacks."));
             DataType expected = Types.physical(column.type());
-            if (!stored.type().equals(expected) || schema.converted().contains(stored.name())) {
+            if (!stored.type().equals(expected) || stored.nonstandardType().isPresent()) {
                 throw refusal(path, "does not store the column '%s' as a %s.".formatted(column.name(), expected));
             }
             present.add(column);
@@ -134,10 +140,10 @@ final class Registration {
         return present;
     }
 
-    private void requireValues(Footer footer, String path) {
+    private void requireValues(FileStatistics statistics, String path) {
         for (Field column : table.schema()) {
             boolean hasCount = column.type().isScalar() && !table.partitionBy().contains(column.name());
-            if (hasCount && !column.nullable() && !footer.rulesOutNulls(column)) {
+            if (hasCount && !column.nullable() && !statistics.rulesOutNulls(column)) {
                 throw refusal(path, "may hold nulls in the column '" + column.name() + "', which allows none.");
             }
         }

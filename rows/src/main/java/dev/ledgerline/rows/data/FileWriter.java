@@ -10,11 +10,13 @@ import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.duck.Types;
 import dev.ledgerline.rows.duck.ValueText;
+import dev.ledgerline.rows.parquet.ParquetGroup;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +42,32 @@ public final class FileWriter {
 
     /** Writes the rows of a query that yields the table's columns, and returns the files with their statistics. */
     public List<LocalFile> write(String select) {
-        List<Path> paths = copy(select);
+        return write(select, new ExtraFields(table));
+    }
+
+    /**
+     * Writes what a rule makes of the rows of some files, and keeps the fields that those have and the table lacks.
+     *
+     * @param rule given a query with the table's columns and {@link ExtraFields#COLUMN}, yields one with the same
+     */
+    public List<LocalFile> rewrite(List<LocalFile> files, UnaryOperator<String> rule) {
+        List<LocalFile> written = new ArrayList<>();
+        for (ExtraFields extras : ExtraFields.of(table, new FileScan(engine, table, files).groups())) {
+            String rows = new FileScan(engine, table, files, extras.groups()).rowsWith(extras::read);
+            written.addAll(write(rule.apply(rows), extras));
+        }
+        return written;
+    }
+
+    private List<LocalFile> write(String select, ExtraFields extras) {
+        List<Path> paths = copy(select, extras);
         if (paths.isEmpty()) {
             return List.of();
         }
-        List<Footer> footers = Footer.read(table, paths);
-        List<Map<String, @Nullable String>> partitions = StoredPartitions.read(engine, table.partitionColumns(), paths);
+        List<Footer> footers =
+                Footer.read(table, paths, paths.stream().map(Path::toString).toList());
+        ParquetGroup alike = Footer.group(engine, footers, FileScan.REMEDY).get(0);
+        List<Map<String, @Nullable String>> partitions = StoredPartitions.read(engine, table.partitionColumns(), alike);
         long now = System.currentTimeMillis();
         List<LocalFile> files = new ArrayList<>();
         for (int i = 0; i < paths.size(); i++) {
@@ -55,7 +77,7 @@ public final class FileWriter {
                             PartitionPaths.newPath(partition), path.toFile().length())
                     .withModificationTime(now)
                     .withPartitionValues(partition)
-                    .withStats(footers.get(i).statistics());
+                    .withStats(footers.get(i).statistics().toJson());
             files.add(new LocalFile(entry, path));
         }
         return files;
@@ -75,10 +97,10 @@ public final class FileWriter {
         return "CASE WHEN %s = '' THEN %s ELSE %s END".formatted(name, Sql.refusal(message), value);
     }
 
-    private List<Path> copy(String select) {
+    private List<Path> copy(String select, ExtraFields extras) {
         StringJoiner options = new StringJoiner(", ")
                 .add("FORMAT parquet, COMPRESSION snappy, RETURN_FILES, FILE_SIZE_BYTES " + fileBytes);
-        String columns = Sql.list(table.schema(), column -> stored(column) + " AS " + Sql.name(column.physicalName()));
+        String columns = extras.write(table.schema().stream().map(this::stored).toList());
         if (table.partitionBy().isEmpty()) {
             options.add("WRITE_EMPTY_FILE false");
         } else {

@@ -1,17 +1,13 @@
 package dev.ledgerline.rows.data;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.LongNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.client.DataFile;
-import java.io.IOException;
+import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.parquet.ParquetFile;
+import dev.ledgerline.rows.parquet.ParquetGroup;
+import dev.ledgerline.rows.parquet.RawFooter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,26 +16,21 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
-import shaded.parquet.org.apache.thrift.TException;
 
 /** What a Parquet file's footer says about its rows, as Delta Lake's statistics. */
 public final class Footer {
-    private static final Pattern ROWS = Pattern.compile("\\{\"numRecords\":(\\d+)");
-
     private final Map<Leaf, ColumnBounds> columns = new TreeMap<>(Comparator.comparingInt(Leaf::ordinal));
-    private final List<SchemaElement> schema;
+    private final ParquetFile file;
     private long rows;
 
-    private Footer(RawFooter stored, Map<List<String>, Leaf> leaves) {
-        schema = stored.schema;
+    private Footer(ParquetFile file, RawFooter stored, Map<List<String>, Leaf> leaves) {
+        this.file = file;
         List<@Nullable ColumnBounds> byChunk = new ArrayList<>();
-        Iterator<SchemaElement> elements = schema.iterator();
+        Iterator<SchemaElement> elements = file.layout().schema().iterator();
         findColumns(elements, elements.next(), new ArrayList<>(), leaves, byChunk);
         for (RawFooter.RowGroup group : stored.rowGroups) {
             rows += group.rows;
@@ -52,56 +43,42 @@ public final class Footer {
         }
     }
 
-    /** The footers of the files, in their order. Their bounds are right if they store the table's types. */
-    public static List<Footer> read(TableDefinition table, List<Path> files) {
+    /**
+     * The footers of the files, in their order. Their bounds are right if they store the table's types, and
+     * {@link ParquetGroup#footersSuffice}.
+     */
+    public static List<Footer> read(TableDefinition table, List<Path> paths, List<String> names) {
         Map<List<String>, Leaf> leaves = leavesByStoredPath(table);
-        return files.parallelStream().map(file -> read(file, leaves)).toList();
+        return IntStream.range(0, paths.size())
+                .parallel()
+                .mapToObj(i -> read(paths.get(i), names.get(i), leaves))
+                .toList();
     }
 
-    private static Footer read(Path file, Map<List<String>, Leaf> leaves) {
+    private static Footer read(Path path, String name, Map<List<String>, Leaf> leaves) {
+        RawFooter stored = RawFooter.of(path, name);
         try {
-            return new Footer(RawFooter.of(file), leaves);
-        } catch (IOException | TException | RuntimeException e) {
-            // Thrift does not check every length that it reads, nor is a damaged schema always a tree.
-            throw new LedgerlineException(
-                    ErrorCode.BAD_REQUEST, file + " cannot be read as Parquet (" + e + "). Is it cut short?", e);
+            return new Footer(new ParquetFile(path, name, stored.layout()), stored, leaves);
+        } catch (RuntimeException e) {
+            // A damaged schema is not always a tree.
+            throw RawFooter.unreadable(name, e);
         }
     }
 
-    /** Equal for files that store the same columns in the same way. */
-    public Object schema() {
-        return schema;
-    }
-
-    /** The rows in files whose statistics came from {@link #statistics}. */
-    public static long rowsOf(List<DataFile> files) {
-        long rows = 0;
-        for (DataFile file : files) {
-            String statistics = Objects.requireNonNull(file.stats());
-            Matcher count = ROWS.matcher(statistics);
-            rows += count.lookingAt() ? Long.parseLong(count.group(1)) : 0;
-        }
-        return rows;
-    }
-
-    public boolean rulesOutNulls(Field column) {
-        return columns.entrySet().stream()
-                .anyMatch(leaf -> leaf.getKey().path().equals(List.of(column.name()))
-                        && LongNode.valueOf(0).equals(leaf.getValue().nullCount()));
+    /** Groups the footers' files by their layout. */
+    public static List<ParquetGroup> group(Engine engine, List<Footer> footers, String remedy) {
+        return ParquetGroup.of(
+                engine, footers.stream().map(footer -> footer.file).toList(), remedy);
     }
 
     public long rows() {
         return rows;
     }
 
-    public String statistics() {
-        ObjectNode statistics = JsonNodeFactory.instance.objectNode().put("numRecords", rows);
-        columns.forEach((leaf, bounds) -> {
-            put(statistics, "minValues", leaf, bounds.minimum());
-            put(statistics, "maxValues", leaf, bounds.maximum());
-            put(statistics, "nullCount", leaf, bounds.nullCount());
-        });
-        return statistics.toString();
+    public FileStatistics statistics() {
+        FileStatistics statistics = new FileStatistics(rows);
+        columns.forEach((leaf, bounds) -> statistics.put(leaf, bounds.minimum(), bounds.maximum(), bounds.nullCount()));
+        return statistics;
     }
 
     private void findColumns(
@@ -124,18 +101,6 @@ public final class Footer {
             }
             path.remove(path.size() - 1);
         }
-    }
-
-    private static void put(ObjectNode statistics, String kind, Leaf leaf, @Nullable JsonNode value) {
-        if (value == null) {
-            return;
-        }
-        ObjectNode parent = statistics.withObjectProperty(kind);
-        List<String> path = leaf.path();
-        for (String step : path.subList(0, path.size() - 1)) {
-            parent = parent.withObjectProperty(step);
-        }
-        parent.set(path.get(path.size() - 1), value);
     }
 
     /** The leaves that have bounds, by their physical names in lower case. */

@@ -5,14 +5,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Hive's {@code column=value/} folders. They are for people: a table takes partition values from its log. */
 public final class PartitionPaths {
     private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
-    private static final Pattern OWN_NAME =
-            Pattern.compile("part-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}\\.parquet");
 
     /** With the file's own name these stay inside the limits of a file system's names and of a path in the log. */
     private static final int MAX_STEP_CHARACTERS = 200;
@@ -31,13 +28,6 @@ public final class PartitionPaths {
             }
         });
         return path + "part-" + UUID.randomUUID() + ".parquet";
-    }
-
-    /** Whether the path is like those that {@link #newPath} and the Spark connector give. */
-    static boolean isOwn(String path) {
-        return OWN_NAME.matcher(path)
-                .region(path.lastIndexOf('/') + 1, path.length())
-                .matches();
     }
 
     /** The values that a path's folders state, by column name in any letter case. */

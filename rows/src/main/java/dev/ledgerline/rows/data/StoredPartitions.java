@@ -4,7 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.ValueText;
-import java.nio.file.Path;
+import dev.ledgerline.rows.parquet.ParquetGroup;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,23 +17,25 @@ public final class StoredPartitions {
     private StoredPartitions() {}
 
     /** The values of {@code columns} in each file; none for a file without rows. A file with several is refused. */
-    public static List<Map<String, @Nullable String>> read(Engine engine, List<Field> columns, List<Path> paths) {
+    public static List<Map<String, @Nullable String>> read(Engine engine, List<Field> columns, ParquetGroup group) {
         List<Map<String, @Nullable String>> partitions = new ArrayList<>();
-        paths.forEach(path -> partitions.add(new LinkedHashMap<>()));
+        group.files().forEach(file -> partitions.add(new LinkedHashMap<>()));
         if (columns.isEmpty()) {
             return partitions;
         }
+        StringJoiner values = new StringJoiner(", ");
         StringJoiner texts = new StringJoiner(", ");
         for (int i = 0; i < columns.size(); i++) {
-            texts.add(ValueText.of("c" + i, columns.get(i).type()));
+            values.add(FileScan.storedValue(group, columns.get(i)) + " AS p" + i);
+            texts.add(ValueText.of("p" + i, columns.get(i).type()));
         }
-        String values = "SELECT file, %s FROM (SELECT DISTINCT file_index AS file, * FROM %s)"
-                .formatted(texts, FileScan.stored(engine, columns, paths));
-        engine.forEachRow(values, row -> {
+        String distinct = "SELECT file, %s FROM (SELECT DISTINCT file_index AS file, %s FROM %s)"
+                .formatted(texts, values, group.source());
+        engine.forEachRow(distinct, row -> {
             int file = row.getInt(1);
             Map<String, @Nullable String> partition = partitions.get(file);
             if (!partition.isEmpty()) {
-                throw LedgerlineException.badRequest(paths.get(file)
+                throw LedgerlineException.badRequest(group.files().get(file).name()
                         + " holds rows of more than one partition. Append it without --register, which splits it.");
             }
             for (int i = 0; i < columns.size(); i++) {

@@ -63,7 +63,10 @@ public final class TableFolder {
                             .formatted(remoteBytes, scratch.usableBytes()));
         }
         List<LocalFile> local = files.stream()
-                .map(file -> new LocalFile(file, isRemote(file) ? scratch.newPath() : Path.of(file.location(location))))
+                .map(file -> new LocalFile(
+                        file,
+                        isRemote(file) ? scratch.newPath() : Path.of(file.location(location)),
+                        file.location(location)))
                 .toList();
         inParallel(
                 local.stream().filter(file -> isRemote(file.entry())).toList(),

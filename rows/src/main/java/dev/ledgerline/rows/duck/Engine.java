@@ -16,10 +16,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +74,7 @@ public final class Engine implements AutoCloseable {
             DuckDBConnection connection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
             Engine engine = new Engine(connection, scratch);
             engine.execute("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'");
+            engine.execute("SET GLOBAL enable_geoparquet_conversion = false");
             return engine;
         } catch (SQLException e) {
             scratch.close();
@@ -224,6 +228,22 @@ public final class Engine implements AutoCloseable {
         try (DuckDBAppender appender = connection.createAppender(table)) {
             filler.accept(appender);
             appender.flush();
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    /** Makes a function from text to text callable in SQL, from any thread, and returns its name. Null gives null. */
+    public String define(UnaryOperator<String> function) {
+        String name = newName();
+        try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
+            builder.withName(name)
+                    .withParameter(String.class)
+                    .withReturnType(String.class)
+                    .withNullInNullOut()
+                    .withFunction(function)
+                    .register(connection);
+            return name;
         } catch (SQLException e) {
             throw failure(e);
         }

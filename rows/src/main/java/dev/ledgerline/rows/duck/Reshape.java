@@ -3,6 +3,7 @@ package dev.ledgerline.rows.duck;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -13,9 +14,16 @@ import java.util.StringJoiner;
  */
 public final class Reshape {
     /** Changes only the names of struct fields. */
-    public static final Reshape RENAME = new Reshape(true, (value, from, to, column) -> value);
+    public static final Reshape RENAME = new Reshape(Matching.BY_POSITION, (value, from, to, column) -> value);
 
-    private final boolean byPosition;
+    private enum Matching {
+        BY_POSITION,
+        BY_NAME,
+        SELECTING,
+        EACH_SCALAR
+    }
+
+    private final Matching matching;
     private final Scalars scalars;
 
     /** Converts a value between two different scalar types. */
@@ -24,14 +32,35 @@ public final class Reshape {
         String convert(String value, DataType from, DataType to, String column);
     }
 
-    private Reshape(boolean byPosition, Scalars scalars) {
-        this.byPosition = byPosition;
+    private Reshape(Matching matching, Scalars scalars) {
+        this.matching = matching;
         this.scalars = scalars;
     }
 
     /** Matches struct fields by name, in any letter case. A missing one is null, and an unknown one is refused. */
     public static Reshape byName(Scalars scalars) {
-        return new Reshape(false, scalars);
+        return new Reshape(Matching.BY_NAME, scalars);
+    }
+
+    /** Like {@link #byName}, but an unknown field is left out. */
+    public static Reshape selecting(Scalars scalars) {
+        return new Reshape(Matching.SELECTING, scalars);
+    }
+
+    /** Between a type and itself, converts every scalar, depth first. */
+    public static Reshape eachScalar(Scalars scalars) {
+        return new Reshape(Matching.EACH_SCALAR, scalars);
+    }
+
+    /** Says where two types differ, other than by fields that one of them lacks. */
+    public static List<String> differences(DataType from, DataType to, String column) {
+        List<String> differences = new ArrayList<>();
+        Scalars note = (value, one, other, path) -> {
+            differences.add("the column '%s' is a %s, but the table's is a %s".formatted(path, one, other));
+            return value;
+        };
+        selecting(note).value("", from, to, column);
+        return differences;
     }
 
     /** Converts {@code value} for the column {@code to}. */
@@ -45,7 +74,8 @@ public final class Reshape {
     }
 
     private String convert(String value, DataType from, DataType to, boolean nullable, String column, int depth) {
-        String converted = Types.plain(from).equals(to) ? value : convertPresent(value, from, to, column, depth);
+        boolean stays = matching != Matching.EACH_SCALAR && Types.plain(from).equals(to);
+        String converted = stays ? value : convertPresent(value, from, to, column, depth);
         return nullable
                 ? converted
                 : "coalesce(%s, %s)".formatted(converted, Sql.refusal("The column '" + column + "' may not be null."));
@@ -79,11 +109,12 @@ public final class Reshape {
 
     private String struct(String value, List<Field> from, List<Field> to, String column, int depth) {
         for (Field field : from) {
-            if (!byPosition && named(to, field.name()).isEmpty()) {
+            if (matching == Matching.BY_NAME && named(to, field.name()).isEmpty()) {
                 throw LedgerlineException.badRequest(
                         "The table's column '%s' has no field '%s'.".formatted(column, field.name()));
             }
         }
+        boolean byPosition = matching == Matching.BY_POSITION || matching == Matching.EACH_SCALAR;
         StringJoiner fields = new StringJoiner(", ", "{", "}");
         for (int i = 0; i < to.size(); i++) {
             Field target = to.get(i);
@@ -97,7 +128,7 @@ public final class Reshape {
         return fields.toString();
     }
 
-    private static String member(String struct, String name) {
+    public static String member(String struct, String name) {
         return "struct_extract(" + struct + ", " + Sql.text(name) + ")";
     }
 

@@ -10,7 +10,6 @@ import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
-import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.NewFiles;
@@ -102,8 +101,8 @@ public final class Optimize {
 
     private NewFiles rewrite(List<DataFile> files) {
         try (Engine engine = Engine.open()) {
-            String rows = FileScan.whole(engine, read.definition(), folder.fetch(files, engine.scratch()));
-            List<LocalFile> written = new FileWriter(engine, read.definition(), 2 * targetBytes).write(rows);
+            List<LocalFile> written = new FileWriter(engine, read.definition(), 2 * targetBytes)
+                    .rewrite(folder.fetch(files, engine.scratch()), rows -> rows);
             return new NewFiles(folder, read.id(), written);
         }
     }

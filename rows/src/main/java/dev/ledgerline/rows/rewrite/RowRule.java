@@ -10,6 +10,6 @@ interface RowRule {
      */
     String matches(String scan);
 
-    /** Given a scan of the files that hold matches, a query for the rows that replace them. */
+    /** Given a scan of the files that hold matches, a query for the rows that replace them, with the same columns. */
     String replacement(String scan);
 }

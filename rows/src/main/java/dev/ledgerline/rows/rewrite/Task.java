@@ -15,8 +15,8 @@ import dev.ledgerline.client.MergeClient;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.data.FileScan;
+import dev.ledgerline.rows.data.FileStatistics;
 import dev.ledgerline.rows.data.FileWriter;
-import dev.ledgerline.rows.data.Footer;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
@@ -42,6 +42,7 @@ public final class Task {
     private final long readVersion;
     private final TableDefinition table;
     private final TableFolder folder;
+    private final FileWriter writer;
     private final Staging staging;
     private final List<DataFile> added = new ArrayList<>();
     private final List<String> removed = new ArrayList<>();
@@ -69,6 +70,7 @@ public final class Task {
         tableId = read.id();
         table = read.definition();
         folder = new TableFolder(read.location());
+        writer = new FileWriter(engine, table, FileWriter.DEFAULT_FILE_BYTES);
         staging = new Staging(folder.store(), merge.id());
     }
 
@@ -147,7 +149,7 @@ public final class Task {
                 forEachBatch(other, files -> rule.matches(FileScan.withFileNumbers(engine, table, files)));
             }
         }
-        insertedRows = write(rule.unmatched());
+        insertedRows = store(writer.write(rule.unmatched()));
     }
 
     private void rewrite(RowRule rule, int number) {
@@ -159,7 +161,7 @@ public final class Task {
                 matchedRows += row.getLong(2);
             });
             if (!touched.isEmpty()) {
-                write(rule.replacement(FileScan.of(engine, table, touched)));
+                store(writer.rewrite(touched, rule::replacement));
                 touched.forEach(file -> removed.add(file.entry().path()));
             }
         });
@@ -181,15 +183,14 @@ public final class Task {
         }
     }
 
-    /** Stores the rows of a query as new files, and returns how many there were. */
-    private long write(String select) {
-        List<LocalFile> written = new FileWriter(engine, table, FileWriter.DEFAULT_FILE_BYTES).write(select);
+    /** Stores new files, and returns how many rows they have. */
+    private long store(List<LocalFile> written) {
         List<DataFile> entries = LocalFile.entries(written);
         staging.announce(
                 tableId, readVersion, entries.stream().map(DataFile::path).toList());
         folder.publish(written);
         added.addAll(entries);
-        return Footer.rowsOf(entries);
+        return FileStatistics.rowsOf(entries);
     }
 
     private void handIn(int number) {

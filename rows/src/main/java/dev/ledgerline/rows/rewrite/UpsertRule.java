@@ -3,6 +3,7 @@ package dev.ledgerline.rows.rewrite;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.rows.data.ExtraFields;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
@@ -47,8 +48,8 @@ final class UpsertRule implements RowRule {
 
     @Override
     public String replacement(String scan) {
-        return "SELECT %s FROM (%s) held LEFT JOIN %s given ON %s"
-                .formatted(Sql.list(table.schema(), this::updated), scan, source, sameKey);
+        return "SELECT %s, held.%s FROM (%s) held LEFT JOIN %s given ON %s"
+                .formatted(Sql.list(table.schema(), this::updated), ExtraFields.COLUMN, scan, source, sameKey);
     }
 
     /** The source rows that have matched so far, as a note for the task that inserts the others. */

@@ -6,6 +6,7 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
+import dev.ledgerline.rows.parquet.ParquetGroup;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -71,9 +72,12 @@ public record Source(String select, List<Field> columns) {
             selects.add(TextLoader.load(engine, table, text, keys, columnsSeen));
         }
         if (!parquet.isEmpty()) {
-            for (ParquetSchemas.Schema schema : ParquetSchemas.of(engine, parquet)) {
-                String select = ParquetLoader.load(engine, table, schema, columnsSeen);
-                selects.add(keys == null ? select : withMask(select, table, schema.columns()));
+            for (ParquetGroup group : ParquetLoader.open(engine, parquet)) {
+                String select = ParquetLoader.load(table, group, columnsSeen);
+                selects.add(
+                        keys == null
+                                ? select
+                                : withMask(select, table, group.schema().fields()));
             }
         }
         return new Source(
@@ -97,9 +101,7 @@ public record Source(String select, List<Field> columns) {
         chosen.putAll(types);
         Path file = files.get(0);
         List<Field> columns = formatOf(file) == Format.PARQUET
-                ? ParquetSchemas.of(engine, List.of(file)).get(0).columns().stream()
-                        .map(column -> Field.of(column.name(), chosen.getOrDefault(column.name(), column.type())))
-                        .toList()
+                ? ParquetLoader.columnsOf(engine, file, chosen)
                 : SchemaGuess.of(
                         files.stream()
                                 .filter(text -> formatOf(text) != Format.PARQUET)

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Float16Type;
 import org.apache.parquet.format.LogicalType;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statistics that Parquet tells readers to distrust never hide a row of a registered file. */
 class ForeignStatisticsTest {
@@ -93,6 +96,35 @@ class ForeignStatisticsTest {
         assertThat(plannedFiles("v > 652.80 OR v < -0.01")).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet-cpp version 1.5.1-SNAPSHOT", "Polars", "parquet-mr version 1.8.1", ""})
+    void theDecimalsOfAWriterThatMayMisorderThemGetBoundsFromTheRows(String writer) throws IOException {
+        SchemaElement decimals = column(Type.FIXED_LEN_BYTE_ARRAY)
+                .setType_length(2)
+                .setConverted_type(ConvertedType.DECIMAL)
+                .setPrecision(4)
+                .setScale(2);
+        byte[] one = {0, 100};
+        byte[] two = {0, (byte) 200};
+
+        register("decimal(4,2)", OneColumnFile.of(writer, Map.of(), decimals, bounds(two, two), one, two));
+
+        assertFindsOne("v = 1.00", "v = 2.00", "v < 1.5");
+        assertThat(plannedFiles("v > 2.00 OR v < 1.00")).isZero();
+    }
+
+    @Test
+    void anOldArrowMissesValuesOfADictionary() throws IOException {
+        Statistics firstBatch = bounds(text("a"), text("a"));
+
+        register(
+                "string",
+                OneColumnFile.of(
+                        "parquet-cpp-arrow version 10.0.1", Map.of(), strings(), firstBatch, text("a"), text("z")));
+
+        assertFindsOne("v = 'z'");
+    }
+
     @Test
     void unsignedNumbersAreNotRegisteredAsSignedOnes() {
         byte[] largest = littleEndian(4).putInt(-1).array();
@@ -155,8 +187,12 @@ class ForeignStatisticsTest {
 
     private void register(String type, SchemaElement column, Statistics statistics, byte[]... values)
             throws IOException {
+        register(type, OneColumnFile.of(column, statistics, values));
+    }
+
+    private void register(String type, ByteBuffer file) {
         cluster.client.create("t", Schemas.table("v " + type));
-        cluster.store("t").create("a.parquet", OneColumnFile.of(column, statistics, values));
+        cluster.store("t").create("a.parquet", file);
         cluster.rows.register("t", List.of(cluster.store("t").location() + "/a.parquet"), AppendOptions.DEFAULTS);
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
@@ -15,6 +16,7 @@ import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
@@ -34,8 +36,18 @@ final class OneColumnFile {
         return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** The values are in Parquet's plain encoding, less the length before a byte array. */
     static ByteBuffer of(SchemaElement column, Statistics statistics, byte[]... values) throws IOException {
+        return of("parquet-mr version 1.15.2", Map.of(), column, statistics, values);
+    }
+
+    /** The values are in Parquet's plain encoding, less the length before a byte array. */
+    static ByteBuffer of(
+            String createdBy,
+            Map<String, String> metadata,
+            SchemaElement column,
+            Statistics statistics,
+            byte[]... values)
+            throws IOException {
         ByteArrayOutputStream page = new ByteArrayOutputStream();
         for (byte[] value : values) {
             if (column.getType() == Type.BYTE_ARRAY) {
@@ -69,6 +81,10 @@ final class OneColumnFile {
                 new SchemaElement("row").setNum_children(1), column.setRepetition_type(FieldRepetitionType.REQUIRED));
         Util.writeFileMetaData(
                 new FileMetaData(1, schema, values.length, List.of(rows))
+                        .setCreated_by(createdBy)
+                        .setKey_value_metadata(metadata.entrySet().stream()
+                                .map(entry -> new KeyValue(entry.getKey()).setValue(entry.getValue()))
+                                .toList())
                         .setColumn_orders(List.of(ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
                 file);
         file.write(littleEndian(4).putInt(file.size() - end).array());

@@ -1,12 +1,19 @@
-package dev.ledgerline.rows.data;
+package dev.ledgerline.rows.parquet;
 
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import java.io.ByteArrayInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TException;
@@ -17,39 +24,39 @@ import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
 import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /**
- * The schema and the statistics in a Parquet footer, as they are stored. It walks the footer by the field numbers of
+ * The schema, the statistics and the writer in a Parquet footer, as they are stored. It walks the footer by the field numbers of
  * {@code parquet.thrift}, because Parquet's generated classes do not know the count of NaNs yet.
  */
-final class RawFooter {
+public final class RawFooter {
     private static final int TRAILER_BYTES = 8;
     private static final int MAGIC = ('P' << 24) | ('A' << 16) | ('R' << 8) | '1';
     private static final byte STOP_TYPE = 0;
 
-    /** Depth first, from the root. */
-    final List<SchemaElement> schema = new ArrayList<>();
+    public final List<RowGroup> rowGroups = new ArrayList<>();
 
-    final List<RowGroup> rowGroups = new ArrayList<>();
+    private final List<SchemaElement> schema = new ArrayList<>();
+    private final Map<String, String> metadata = new HashMap<>();
+    private String createdBy = "";
+    private boolean hasOnlyDeprecatedBounds;
 
-    static final class RowGroup {
+    public static final class RowGroup {
         /** One for each leaf of the schema. */
-        final List<Chunk> chunks = new ArrayList<>();
+        public final List<Chunk> chunks = new ArrayList<>();
 
-        long rows;
+        public long rows;
     }
 
     /** The deprecated bounds are left out, since they order bytes as signed. */
-    static final class Chunk {
-        @Nullable
-        Long nulls;
+    public static final class Chunk {
+        public @Nullable Long nulls;
 
-        @Nullable
-        Long nans;
+        public @Nullable Long nans;
 
-        @Nullable
-        ByteBuffer minimum;
+        public @Nullable ByteBuffer minimum;
 
-        @Nullable
-        ByteBuffer maximum;
+        public @Nullable ByteBuffer maximum;
+
+        private boolean hasDeprecatedBounds;
     }
 
     private interface Step {
@@ -69,12 +76,44 @@ final class RawFooter {
             switch (field.id) {
                 case 2 -> elements(this::schemaElement);
                 case 4 -> elements(this::rowGroup);
+                case 5 -> elements(this::keyValue);
+                case 6 -> createdBy = thrift.readString();
                 default -> skip(field);
             }
         });
     }
 
-    static RawFooter of(Path path) throws IOException, TException {
+    /** Reads a file, which refusals call by {@code name}. */
+    public static RawFooter of(Path path, String name) {
+        try {
+            return new RawFooter(bytesOf(path));
+        } catch (FileNotFoundException e) {
+            // The fault may be this machine's alone, so another worker should try.
+            throw new LedgerlineException(ErrorCode.INTERNAL, "Cannot open " + e.getMessage() + ".", e);
+        } catch (IOException | TException | RuntimeException e) {
+            // Thrift does not check every length that it reads.
+            throw unreadable(name, e);
+        }
+    }
+
+    public static LedgerlineException unreadable(String name, Exception cause) {
+        return new LedgerlineException(
+                ErrorCode.BAD_REQUEST, name + " cannot be read as Parquet (" + cause + "). Is it cut short?", cause);
+    }
+
+    public ParquetFile.Layout layout() {
+        return new ParquetFile.Layout(schema, Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds));
+    }
+
+    /** The bytes that end a file after a footer of this length. */
+    static byte[] trailer(int length) {
+        return ByteBuffer.allocate(TRAILER_BYTES)
+                .putInt(Integer.reverseBytes(length))
+                .putInt(MAGIC)
+                .array();
+    }
+
+    static byte[] bytesOf(Path path) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
             long end = file.length() - TRAILER_BYTES;
             ByteBuffer trailer = ByteBuffer.wrap(read(file, Math.max(0, end), TRAILER_BYTES));
@@ -82,7 +121,7 @@ final class RawFooter {
             if (trailer.getInt() != MAGIC || length < 0 || length > end) {
                 throw new IOException("It does not end as a Parquet file does");
             }
-            return new RawFooter(read(file, end - length, length));
+            return read(file, end - length, length);
         }
     }
 
@@ -97,6 +136,12 @@ final class RawFooter {
         SchemaElement element = new SchemaElement();
         element.read(thrift);
         schema.add(element);
+    }
+
+    private void keyValue() throws TException {
+        KeyValue entry = new KeyValue();
+        entry.read(thrift);
+        metadata.put(entry.getKey(), Objects.requireNonNullElse(entry.getValue(), ""));
     }
 
     private void rowGroup() throws TException {
@@ -115,6 +160,10 @@ final class RawFooter {
         Chunk chunk = new Chunk();
         Step statistics = () -> fields(field -> {
             switch (field.id) {
+                case 1, 2 -> {
+                    chunk.hasDeprecatedBounds = true;
+                    skip(field);
+                }
                 case 3 -> chunk.nulls = thrift.readI64();
                 case 5 -> chunk.maximum = thrift.readBinary();
                 case 6 -> chunk.minimum = thrift.readBinary();
@@ -122,8 +171,9 @@ final class RawFooter {
                 default -> skip(field);
             }
         });
-        Step metadata = () -> onlyField(12, statistics);
-        onlyField(3, metadata);
+        Step column = () -> onlyField(12, statistics);
+        onlyField(3, column);
+        hasOnlyDeprecatedBounds |= chunk.hasDeprecatedBounds && chunk.minimum == null;
         return chunk;
     }
 

@@ -1,0 +1,157 @@
+package dev.ledgerline.rows.data;
+
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.rows.duck.Reshape;
+import dev.ledgerline.rows.duck.Sql;
+import dev.ledgerline.rows.duck.Types;
+import dev.ledgerline.rows.parquet.ParquetGroup;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+
+/**
+ * The columns and nested fields that some data files have and their table does not. The table may gain them later, so a
+ * rewrite carries their values into its new files. All names here are physical ones.
+ */
+public final class ExtraFields {
+    /** The column in which a rewrite's rows carry them. */
+    public static final String COLUMN = "ledgerline$extra";
+
+    /** Delta Lake's column mapping makes up these names, so one that the table lacks belongs to a dropped field. */
+    private static final Pattern DROPPED = Pattern.compile("col-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+    private static final Reshape BY_NAME = Reshape.selecting((value, from, to, column) -> value);
+
+    private final List<Field> known;
+
+    /** The table's columns, each with the extra fields inside it, and then the extra columns. */
+    private List<Field> widened;
+
+    private final List<ParquetGroup> groups = new ArrayList<>();
+
+    /** None yet. */
+    ExtraFields(TableDefinition table) {
+        known = table.schema().stream()
+                .map(column -> Field.of(column.physicalName(), Types.physical(column.type())))
+                .toList();
+        widened = known;
+    }
+
+    /** Divides files so that those which go together agree on the types of their extra fields. Mostly all do. */
+    static List<ExtraFields> of(TableDefinition table, List<ParquetGroup> groups) {
+        List<ExtraFields> divided = new ArrayList<>();
+        for (ParquetGroup group : groups) {
+            if (divided.stream().noneMatch(extras -> extras.tryAdd(group))) {
+                divided.add(new ExtraFields(table));
+                divided.get(divided.size() - 1).tryAdd(group);
+            }
+        }
+        return divided;
+    }
+
+    List<ParquetGroup> groups() {
+        return groups;
+    }
+
+    /** The item of a scan that makes {@link #COLUMN}. It holds each extra column, and each column with extra fields. */
+    String read(ParquetGroup group) {
+        StringJoiner members = new StringJoiner(", ", "{", "}").setEmptyValue("true");
+        for (int i = 0; i < widened.size(); i++) {
+            Field column = widened.get(i);
+            if (i >= known.size() || !column.equals(known.get(i))) {
+                String value = group.schema()
+                        .column(column.name())
+                        .map(stored -> group.partOfValue(stored, column.type(), column.name()))
+                        .orElse(Sql.cast("NULL", column.type()));
+                members.add(Sql.text(column.name()) + ": " + value);
+            }
+        }
+        return members + " AS " + COLUMN;
+    }
+
+    /** The columns of a new file, given an expression for each of the table's. */
+    String write(List<String> values) {
+        StringJoiner columns = new StringJoiner(", ");
+        for (int i = 0; i < widened.size(); i++) {
+            Field column = widened.get(i);
+            String held = Reshape.member(COLUMN, column.name());
+            String value = i < known.size() ? graft(values.get(i), known.get(i).type(), held, column.type()) : held;
+            columns.add(value + " AS " + Sql.name(column.name()));
+        }
+        return columns.toString();
+    }
+
+    /** Gives a new value the extra fields of the old one. A list or map that has changed keeps none of its elements'. */
+    private static String graft(String value, DataType narrow, String held, DataType wide) {
+        if (narrow.equals(wide)) {
+            return value;
+        }
+        if (narrow instanceof DataType.Struct own && wide instanceof DataType.Struct all) {
+            StringJoiner members = new StringJoiner(", ", "{", "}");
+            for (int i = 0; i < all.fields().size(); i++) {
+                Field field = all.fields().get(i);
+                String old = Reshape.member(held, field.name());
+                String member = i < own.fields().size()
+                        ? graft(
+                                Reshape.member(value, field.name()),
+                                own.fields().get(i).type(),
+                                old,
+                                field.type())
+                        : old;
+                members.add(Sql.text(field.name()) + ": " + member);
+            }
+            return "CASE WHEN %s IS NOT NULL THEN %s END".formatted(value, members);
+        }
+        return "CASE WHEN (%s) IS NOT DISTINCT FROM (%s) THEN %s ELSE %s END"
+                .formatted(value, BY_NAME.value(held, wide, narrow, ""), held, BY_NAME.value(value, narrow, wide, ""));
+    }
+
+    private boolean tryAdd(ParquetGroup group) {
+        List<Field> stored = group.schema().columns().stream()
+                .filter(column -> !column.isVoid())
+                .map(column -> Field.of(column.name(), column.type()))
+                .toList();
+        List<Field> own = union(known, stored);
+        List<Field> both = union(widened, own);
+        if (!Reshape.differences(new DataType.Struct(own), new DataType.Struct(both), "")
+                .isEmpty()) {
+            return false;
+        }
+        widened = both;
+        groups.add(group);
+        return true;
+    }
+
+    /** The fields of {@code first}, in their order and with their scalar types, and then the others. */
+    private static List<Field> union(List<Field> first, List<Field> second) {
+        Map<String, Field> fields = new LinkedHashMap<>();
+        first.forEach(field -> fields.put(field.name().toLowerCase(Locale.ROOT), field));
+        for (Field field : second) {
+            String key = field.name().toLowerCase(Locale.ROOT);
+            if (fields.containsKey(key) || !DROPPED.matcher(key).matches()) {
+                fields.merge(key, field, (one, other) -> Field.of(one.name(), union(one.type(), other.type())));
+            }
+        }
+        return List.copyOf(fields.values());
+    }
+
+    private static DataType union(DataType first, DataType second) {
+        if (first instanceof DataType.Struct one && second instanceof DataType.Struct other) {
+            return new DataType.Struct(union(one.fields(), other.fields()));
+        }
+        if (first instanceof DataType.Array one && second instanceof DataType.Array other) {
+            return new DataType.Array(union(one.elementType(), other.elementType()), true);
+        }
+        if (first instanceof DataType.Map one && second instanceof DataType.Map other) {
+            return new DataType.Map(
+                    union(one.keyType(), other.keyType()), union(one.valueType(), other.valueType()), true);
+        }
+        return first;
+    }
+}

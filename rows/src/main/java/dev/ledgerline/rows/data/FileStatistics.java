@@ -1,0 +1,60 @@
+package dev.ledgerline.rows.data;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.Leaf;
+import dev.ledgerline.client.DataFile;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One file's statistics, in Delta Lake's shape. */
+public final class FileStatistics {
+    private static final Pattern ROWS = Pattern.compile("\\{\"numRecords\":(\\d+)");
+
+    private final ObjectNode json = JsonNodeFactory.instance.objectNode();
+
+    FileStatistics(long rows) {
+        json.put("numRecords", rows);
+    }
+
+    /** The rows in files whose statistics came from {@link #toJson}. */
+    public static long rowsOf(List<DataFile> files) {
+        long rows = 0;
+        for (DataFile file : files) {
+            Matcher count = ROWS.matcher(Objects.requireNonNull(file.stats()));
+            rows += count.lookingAt() ? Long.parseLong(count.group(1)) : 0;
+        }
+        return rows;
+    }
+
+    public boolean rulesOutNulls(Field column) {
+        return json.path("nullCount").path(column.name()).asLong(-1) == 0;
+    }
+
+    public String toJson() {
+        return json.toString();
+    }
+
+    void put(Leaf leaf, @Nullable JsonNode minimum, @Nullable JsonNode maximum, @Nullable JsonNode nullCount) {
+        put("minValues", leaf, minimum);
+        put("maxValues", leaf, maximum);
+        put("nullCount", leaf, nullCount);
+    }
+
+    private void put(String kind, Leaf leaf, @Nullable JsonNode value) {
+        if (value == null) {
+            return;
+        }
+        ObjectNode parent = json.withObjectProperty(kind);
+        List<String> path = leaf.path();
+        for (String step : path.subList(0, path.size() - 1)) {
+            parent = parent.withObjectProperty(step);
+        }
+        parent.set(path.get(path.size() - 1), value);
+    }
+}

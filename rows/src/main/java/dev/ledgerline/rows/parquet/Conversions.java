@@ -1,0 +1,140 @@
+package dev.ledgerline.rows.parquet;
+
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.duck.Sql;
+import dev.ledgerline.rows.duck.Types;
+import java.time.ZoneId;
+import java.util.TimeZone;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+
+/** Writes the SQL that gives stored values a table's types. A value that would change fails the statement instead. */
+final class Conversions {
+    private static final String EPOCH = "DATE '1970-01-01'";
+
+    private final Engine engine;
+    private final Origin origin;
+    private final Supplier<String> fileName;
+    private final String remedy;
+
+    /**
+     * @param fileName gives an expression for the name of a row's file
+     * @param remedy ends every refusal
+     */
+    Conversions(Engine engine, Origin origin, Supplier<String> fileName, String remedy) {
+        this.engine = engine;
+        this.origin = origin;
+        this.fileName = fileName;
+        this.remedy = remedy;
+    }
+
+    /** From what DuckDB reads to the nearest type. */
+    String standardise(String value, StoredScalar stored, String column) {
+        DataType type = stored.type();
+        String cast = Sql.cast(value, type);
+        String standard =
+                switch (stored.form()) {
+                    case PLAIN, WIDENED, NULLS -> cast;
+                    case INT96 -> fromInt96(value, column);
+                    case NANOSECONDS ->
+                        either("cast_to_type(%s, %s) <> %2$s".formatted(cast, value), tooFine(value, column), cast);
+                    case WIDE_DECIMAL ->
+                        "%s(hex(%s))".formatted(engine.define(hex -> WideDecimals.digits(hex, stored.scale())), value);
+                    case UNSUPPORTED ->
+                        refuseAny(
+                                value,
+                                type,
+                                "the column '%s' is a %s, which no table can hold.".formatted(column, stored.name()));
+                };
+        if (!stored.isInLegacyCalendar(origin)) {
+            return standard;
+        }
+        return type == Primitive.DATE ? modernDate(standard) : modernTime(standard, column);
+    }
+
+    /** Between two different types, for values that convert back to themselves. */
+    String convert(String value, DataType from, DataType to, String column) {
+        String cast = "TRY_CAST(%s AS %s)".formatted(value, Sql.type(to));
+        String back = "TRY_CAST(%s AS %s)".formatted(cast, Sql.type(from));
+        String misfit = "does not fit the type " + to + " unchanged.";
+        if (from == Primitive.STRING && to == Primitive.BINARY) {
+            return "encode(" + value + ")";
+        } else if (from == Primitive.BINARY && to == Primitive.STRING) {
+            // Some writers do not mark their text as such.
+            String text = "TRY(decode(" + value + "))";
+            return either("(%s IS NULL) <> (%s IS NULL)".formatted(text, value), refuse(value, column, misfit), text);
+        } else if (from == Primitive.STRING && Types.isNumber(to)) {
+            return either(bare(back) + " IS DISTINCT FROM " + bare(value), refuse(value, column, misfit), cast);
+        } else if ((Types.isNumber(from) && Types.isNumber(to))
+                || (Types.isTime(from) && Types.isTime(to))
+                || (from == Primitive.STRING && to.isScalar())) {
+            return either(back + " IS DISTINCT FROM " + value, refuse(value, column, misfit), cast);
+        }
+        // Writers give a column of nothing but nulls any type.
+        return refuseAny(value, to, "the column '%s' is a %s, but the table's is a %s.".formatted(column, from, to));
+    }
+
+    /** A number's text without the zeros that end a fraction or stand before its point. */
+    private static String bare(String number) {
+        String trimmed =
+                "CASE WHEN regexp_full_match(%1$s, '-?\\d*\\.\\d+') THEN rtrim(rtrim(%1$s, '0'), '.') ELSE %1$s END"
+                        .formatted(number);
+        return "regexp_replace(regexp_replace(%s, '^(-?)0\\.', '\\1.'), '^$', '0')".formatted(trimmed);
+    }
+
+    /** Old releases of Arrow store a time before 1970 as negative nanoseconds, which this sum honours. */
+    private String fromInt96(String value, String column) {
+        String nanos = "epoch_ns(struct_extract(" + value + ", 'time'))";
+        String micros = "(struct_extract(%s, 'date') - %s) * 86400000000 + %s // 1000".formatted(value, EPOCH, nanos);
+        String shown =
+                "strftime(make_timestamp(%s), '%%Y-%%m-%%d %%H:%%M:%%S.%%f') || printf('%%03d', (%s %% 1000 + 1000) %% 1000)"
+                        .formatted(micros + " - (" + nanos + " < 0)::INTEGER", nanos);
+        return either(nanos + " % 1000 <> 0", tooFine(shown, column), "make_timestamptz(" + micros + ")");
+    }
+
+    private String modernDate(String date) {
+        String modern = "%s + %s::INTEGER".formatted(EPOCH, call(LegacyCalendar::modernDay, date + " - " + EPOCH));
+        return either(date + " < " + LegacyCalendar.FIRST_MODERN_DATE, modern, date);
+    }
+
+    private String modernTime(String time, String column) {
+        String isOld = time + " < " + LegacyCalendar.FIRST_MODERN_TIME;
+        if (origin.timeZone() == null) {
+            String problem =
+                    "lies before 1900 in Spark's legacy calendar, where its meaning depends on a time zone that the"
+                            + " file does not name. Spark can write it again with its rebase modes set to CORRECTED.";
+            return either(isOld, refuse(time, column, problem), time);
+        }
+        ZoneId zone = TimeZone.getTimeZone(origin.timeZone()).toZoneId();
+        String micros = call(stored -> LegacyCalendar.modernMicros(stored, zone), "epoch_us(" + time + ")");
+        return either(isOld, "make_timestamptz(" + micros + ")", time);
+    }
+
+    private String call(LongUnaryOperator function, String number) {
+        String name = engine.define(text -> Long.toString(function.applyAsLong(Long.parseLong(text))));
+        return "%s((%s)::VARCHAR)::BIGINT".formatted(name, number);
+    }
+
+    private static String either(String condition, String then, String otherwise) {
+        return "(CASE WHEN %s THEN %s ELSE %s END)".formatted(condition, then, otherwise);
+    }
+
+    private String tooFine(String value, String column) {
+        return refuse(value, column, "does not fit a timestamp unchanged, which holds microseconds at most.");
+    }
+
+    private String refuse(String value, String column, String problem) {
+        return error("%s || left((%s)::VARCHAR, 100) || %s"
+                .formatted(Sql.text("in the column '" + column + "', '"), value, Sql.text("' " + problem)));
+    }
+
+    private String refuseAny(String value, DataType to, String problem) {
+        return Sql.cast(either(value + " IS NOT NULL", error(Sql.text(problem)), "NULL"), to);
+    }
+
+    private String error(String problem) {
+        return "error(%s || ': ' || %s || %s)".formatted(fileName.get(), problem, Sql.text(" " + remedy));
+    }
+}

@@ -1,0 +1,57 @@
+package dev.ledgerline.rows.parquet;
+
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a footer tells of the program that wrote the file.
+ *
+ * @param hasReliableStatistics whether the writer is known to get its bounds and null counts right
+ * @param legacyCalendar whether dates and 64-bit timestamps are in {@link LegacyCalendar Spark's legacy calendar}
+ * @param legacyInt96 whether INT96 timestamps are
+ * @param timeZone the zone in which Spark wrote, which it records from version 3.2 on
+ */
+public record Origin(
+        boolean hasReliableStatistics,
+        boolean legacyCalendar,
+        boolean legacyInt96,
+        @Nullable String timeZone) {
+    private static final String SPARK = "org.apache.spark.";
+    private static final Pattern RELEASE = Pattern.compile("(?:(\\S+) version v?)?(\\d{1,6})\\.(\\d{1,3})");
+
+    /**
+     * The first release of each writer without a known fault. Before theirs, parquet-mr ordered text as signed bytes,
+     * and Arrow misordered decimals and missed values of dictionary columns. So many others have got decimals wrong that
+     * a list of the faulty writers would never be complete.
+     */
+    private static final Map<String, Integer> FIRST_RELIABLE =
+            Map.of("parquet-mr", release(1, 10), "parquet-cpp-arrow", release(12, 0), "DuckDB", release(1, 0));
+
+    static Origin of(String createdBy, Map<String, String> metadata, boolean hasOnlyDeprecatedBounds) {
+        Matcher writer = RELEASE.matcher(createdBy);
+        boolean reliable = !hasOnlyDeprecatedBounds
+                && writer.lookingAt()
+                && writer.group(1) != null
+                && release(writer) >= FIRST_RELIABLE.getOrDefault(writer.group(1), Integer.MAX_VALUE);
+
+        Matcher spark = RELEASE.matcher(metadata.getOrDefault(SPARK + "version", ""));
+        if (!spark.lookingAt()) {
+            return new Origin(reliable, false, false, null);
+        }
+        return new Origin(
+                reliable,
+                release(spark) < release(3, 0) || metadata.containsKey(SPARK + "legacyDateTime"),
+                release(spark) < release(3, 1) || metadata.containsKey(SPARK + "legacyINT96"),
+                metadata.get(SPARK + "timeZone"));
+    }
+
+    private static int release(Matcher version) {
+        return release(Integer.parseInt(version.group(2)), Integer.parseInt(version.group(3)));
+    }
+
+    private static int release(int major, int minor) {
+        return major * 1_000 + minor;
+    }
+}

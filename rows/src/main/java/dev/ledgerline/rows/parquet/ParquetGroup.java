@@ -1,0 +1,133 @@
+package dev.ledgerline.rows.parquet;
+
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.duck.Reshape;
+import dev.ledgerline.rows.duck.Sql;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Parquet files of one layout, and the SQL that reads their values exactly. It belongs to one engine. */
+public final class ParquetGroup {
+    private final Engine engine;
+    private final List<ParquetFile> files;
+    private final List<Integer> positions;
+    private final Origin origin;
+    private final StoredSchema schema;
+    private final Conversions conversions;
+    private @Nullable String names;
+    private @Nullable String paths;
+
+    private ParquetGroup(Engine engine, List<ParquetFile> all, List<Integer> positions, String remedy) {
+        this.engine = engine;
+        this.positions = positions;
+        files = positions.stream().map(all::get).toList();
+        ParquetFile first = files.get(0);
+        origin = first.layout().origin();
+        try {
+            schema = new StoredSchema(first.layout().schema());
+        } catch (RuntimeException e) {
+            throw RawFooter.unreadable(first.name(), e);
+        }
+        conversions = new Conversions(engine, origin, this::fileName, remedy);
+    }
+
+    /**
+     * Groups the files, and keeps their order within each group.
+     *
+     * @param remedy what the user can do about a value that is refused
+     */
+    public static List<ParquetGroup> of(Engine engine, List<ParquetFile> files, String remedy) {
+        Map<ParquetFile.Layout, List<Integer>> byLayout = new LinkedHashMap<>();
+        for (int i = 0; i < files.size(); i++) {
+            byLayout.computeIfAbsent(files.get(i).layout(), unseen -> new ArrayList<>())
+                    .add(i);
+        }
+        return byLayout.values().stream()
+                .map(positions -> new ParquetGroup(engine, files, positions, remedy))
+                .toList();
+    }
+
+    public List<ParquetFile> files() {
+        return files;
+    }
+
+    /** Where its files stand among all that were grouped. */
+    public List<Integer> positions() {
+        return positions;
+    }
+
+    public StoredSchema schema() {
+        return schema;
+    }
+
+    /** Whether the footers' statistics hold for the values as they are read, and no value is to be refused. */
+    public boolean footersSuffice() {
+        return schema.columns().stream().allMatch(this::hasTrueStatistics);
+    }
+
+    /** What follows {@code FROM} in a query with {@link #value}. Its {@code file_index} counts within this group. */
+    public String source() {
+        if (paths == null) {
+            boolean hasWide = schema.columns().stream()
+                    .flatMap(column -> column.leaves().stream())
+                    .anyMatch(leaf -> leaf.form() == StoredScalar.Form.WIDE_DECIMAL);
+            paths = engine.fileList(files.stream()
+                    .map(file -> hasWide ? WideDecimals.copyAsBytes(file, engine.scratch()) : file.path())
+                    .toList());
+        }
+        // Writers leave NaN out of a row group's maximum, so DuckDB must not skip groups by it.
+        return ("(SELECT file_index, %s FROM read_parquet(%s, hive_partitioning = false, can_have_nan = true,"
+                        + " int96_as = 'struct') AS stored(%s))")
+                .formatted(
+                        Sql.list(schema.columns(), this::read), paths, Sql.list(schema.columns(), StoredColumn::alias));
+    }
+
+    /** The column's value as the type {@code to}. A field that {@code to} lacks is refused. */
+    public String value(StoredColumn column, DataType to, String name) {
+        return value(Reshape.byName(conversions::convert), column, to, name);
+    }
+
+    /** Like {@link #value}, but a field that {@code to} lacks is left out. */
+    public String partOfValue(StoredColumn column, DataType to, String name) {
+        return value(Reshape.selecting(conversions::convert), column, to, name);
+    }
+
+    private String value(Reshape reshape, StoredColumn column, DataType to, String name) {
+        String standard = Sql.cast(column.alias(), column.type());
+        if (!isPlain(column)) {
+            Iterator<StoredScalar> leaves = column.leaves().iterator();
+            standard = Reshape.eachScalar(
+                            (value, from, same, path) -> conversions.standardise(value, leaves.next(), path))
+                    .value(column.alias(), column.type(), column.type(), name);
+        }
+        return Sql.cast(reshape.value(standard, column.type(), to, name), to);
+    }
+
+    /** DuckDB skips row groups and simplifies expressions by any statistics, unless it cannot see a value's source. */
+    private String read(StoredColumn column) {
+        return hasTrueStatistics(column)
+                ? column.alias()
+                : "list_transform([%1$s], lambda same: same)[1] AS %1$s".formatted(column.alias());
+    }
+
+    private boolean hasTrueStatistics(StoredColumn column) {
+        return origin.hasReliableStatistics() && isPlain(column);
+    }
+
+    private boolean isPlain(StoredColumn column) {
+        return column.leaves().stream()
+                .allMatch(leaf -> leaf.form() == StoredScalar.Form.PLAIN && !leaf.isInLegacyCalendar(origin));
+    }
+
+    private String fileName() {
+        if (names == null) {
+            names = engine.constantList(files.stream().map(ParquetFile::name).toList());
+        }
+        return names + "[file_index::BIGINT + 1]";
+    }
+}
