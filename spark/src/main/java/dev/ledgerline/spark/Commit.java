@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
@@ -8,14 +9,17 @@ import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.core.sort.Change;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.Function;
 import org.apache.spark.sql.SparkSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes one version of the runs that executors wrote. Runs on the driver. */
 record Commit(TableRef table, Effect effect, List<Handle> written) {
+    private static final Logger LOG = LoggerFactory.getLogger(Commit.class);
+
     /** Well within what a coordinator takes in one commit, and few enough for plans to stay quick until compaction. */
     private static final int MOST_RUNS = 256;
 
@@ -27,14 +31,11 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
         if (change.addCount() + change.removeCount() == 0) {
             return;
         }
-        if (isReplayed(options)) {
-            new TableStore(table).discard(written);
-            return;
-        }
         String author = SparkSession.active().sparkContext().sparkUser();
+        CommitResult result;
         try {
-            table.client()
-                    .commit(
+            result = table.client()
+                    .commitForResult(
                             Actions.handle(change.toBytes()),
                             effect.stateIn(options.withAuthor(author), table.version()));
         } catch (Refusal refusal) {
@@ -44,14 +45,17 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
             }
             throw refusal;
         }
-        new TableStore(table).withdraw(Handle.notes(written));
-    }
-
-    /** The coordinator is what makes an epoch count once. Asking first only spares the store some unused files. */
-    private boolean isReplayed(CommitOptions options) {
-        Map<String, Long> epochs = table.describeNewest().epochs();
-        Long epoch = options.epoch();
-        return epoch != null && epochs.getOrDefault(options.app(), -1L) >= epoch;
+        if (result.skipped()) {
+            LOG.warn(
+                    "Skipped batch {} of {}: at version {}, the table {} has that batch or a later one already.",
+                    options.epoch(),
+                    options.app(),
+                    result.version(),
+                    table.name());
+            new TableStore(table).discard(written);
+        } else {
+            new TableStore(table).withdraw(Handle.notes(written));
+        }
     }
 
     /** Has executors fetch the replaced files once more, and write them down as runs of removes. */

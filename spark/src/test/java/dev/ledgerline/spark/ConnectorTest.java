@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -124,7 +125,7 @@ class ConnectorTest extends OnSpark {
     }
 
     @Test
-    void aReplayedEpochIsNotAppendedTwice() throws Exception {
+    void aReplayedEpochIsAppendedOnlyIfARestoreHasUndoneIt() throws Exception {
         sql("CREATE TABLE ledger.stream (id BIGINT, part INT) PARTITIONED BY (part)");
         Path source = Files.createDirectories(FOLDER.resolve("source"));
         Path checkpoint = FOLDER.resolve("checkpoint");
@@ -140,6 +141,15 @@ class ConnectorTest extends OnSpark {
         assertThat(rows("SELECT id FROM ledger.stream")).containsExactly("{\"id\":1}", "{\"id\":2}", "{\"id\":3}");
         assertThat(client.table("stream").describe().epochs().values()).containsExactly(1L);
         assertThat(filesOnDisk("stream")).isEqualTo(3);
+
+        // The second batch was wrong, so the table and the query both go back to before it.
+        client.table("stream").restore(1, CommitOptions.NONE);
+        Files.delete(checkpoint.resolve("commits/1"));
+        Files.deleteIfExists(checkpoint.resolve("commits/.1.crc"));
+        Files.writeString(source.resolve("1.csv"), "4,1\n");
+        streamOnce(source, checkpoint);
+
+        assertThat(rows("SELECT id FROM ledger.stream")).containsExactly("{\"id\":1}", "{\"id\":2}", "{\"id\":4}");
     }
 
     private static void streamOnce(Path source, Path checkpoint) throws Exception {

@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.append;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
@@ -10,7 +11,6 @@ import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
-import dev.ledgerline.rows.data.Commits;
 import dev.ledgerline.rows.data.FileStatistics;
 import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
@@ -55,8 +55,9 @@ public final class Append {
             TableInfo info = existing != null ? existing : table.describe();
             NewFiles stored = new NewFiles(new TableFolder(info.location()), info.id(), written);
             List<DataFile> entries = stored.entries();
-            long version = commitOrDiscard(info, stored);
-            if (lostToItsRepeat(entries, version)) {
+            CommitResult result = commitOrDiscard(info, stored);
+            long version = result.version();
+            if (result.skipped()) {
                 stored.discard();
                 return AppendReport.repeatedAt(version);
             }
@@ -84,8 +85,11 @@ public final class Append {
         requireAgreement(info.definition());
         try (Engine engine = Engine.open()) {
             List<DataFile> entries = new Registration(engine, info).entriesOf(locations);
-            return new AppendReport(
-                    commitOnce(info, entries), FileStatistics.rowsOf(entries), entries.size(), null, List.of(), false);
+            CommitResult result = commitOnce(info, entries);
+            return result.skipped()
+                    ? AppendReport.repeatedAt(result.version())
+                    : new AppendReport(
+                            result.version(), FileStatistics.rowsOf(entries), entries.size(), null, List.of(), false);
         }
     }
 
@@ -141,7 +145,7 @@ public final class Append {
                 .toList();
     }
 
-    private long commitOrDiscard(TableInfo info, NewFiles stored) {
+    private CommitResult commitOrDiscard(TableInfo info, NewFiles stored) {
         try {
             return commit(info, stored.entries(), options.commit());
         } catch (LedgerlineException e) {
@@ -151,7 +155,7 @@ public final class Append {
     }
 
     /** A removed file's rows may live on in others, and its name may by now hold new rows. Only the user knows. */
-    private long commitOnce(TableInfo info, List<DataFile> entries) {
+    private CommitResult commitOnce(TableInfo info, List<DataFile> entries) {
         try {
             return commit(info, entries, options.commit().withRefuseRemoved(true));
         } catch (LedgerlineException e) {
@@ -166,11 +170,11 @@ public final class Append {
         }
     }
 
-    private long commit(TableInfo info, List<DataFile> entries, CommitOptions commit) {
+    private CommitResult commit(TableInfo info, List<DataFile> entries, CommitOptions commit) {
         if (entries.isEmpty() && commit.epoch() == null) {
-            return info.version();
+            return CommitResult.at(info.version());
         }
-        return table.commit(
+        return table.commitForResult(
                 Actions.of(entries, List.of()), commit.operation() == null ? commit.withOperation("append") : commit);
     }
 
@@ -178,22 +182,5 @@ public final class Append {
         CommitOptions commit = options.commit();
         Long last = commit.app() == null ? null : info.epochs().get(commit.app());
         return last != null && commit.epoch() != null && commit.epoch() <= last;
-    }
-
-    /** Whether another process committed the same epoch meanwhile. The reply then names a version without our files. */
-    boolean lostToItsRepeat(List<DataFile> entries, long version) {
-        try {
-            return options.commit().epoch() != null
-                    && !entries.isEmpty()
-                    && !Commits.addedPaths(table, version)
-                            .contains(entries.get(0).path());
-        } catch (LedgerlineException e) {
-            // As it is, the failure would say that nothing was written.
-            throw new LedgerlineException(
-                    ErrorCode.OUTCOME_UNKNOWN,
-                    "The epoch is committed, by this append or by another, so repeating it changes nothing."
-                            + " Version %d could not be read to tell which: %s".formatted(version, e.detail()),
-                    e);
-        }
     }
 }

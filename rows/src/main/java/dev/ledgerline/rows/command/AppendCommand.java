@@ -80,7 +80,8 @@ final class AppendCommand extends RowsCommand {
 
     private static String describe(String table, AppendReport report) {
         if (report.repeated()) {
-            return "This epoch was appended before. The table is unchanged at version " + report.version() + ".";
+            return "Skipped: this epoch, or a later one, was appended before. The table is unchanged at version "
+                    + report.version() + ".";
         }
         List<String> lines = new ArrayList<>();
         TableDefinition created = report.created();

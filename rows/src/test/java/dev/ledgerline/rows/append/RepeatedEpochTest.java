@@ -1,14 +1,12 @@
 package dev.ledgerline.rows.append;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.rows.Schemas;
+import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,22 +14,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RepeatedEpochTest {
+    private static CommitOptions epoch(long number) {
+        return CommitOptions.NONE.withEpoch("scanner", number);
+    }
+
+    private static AppendReport append(TestCluster cluster, long epoch, int id) {
+        return cluster.rows.append(
+                "t", List.of(cluster.file("id\n" + id + "\n")), AppendOptions.DEFAULTS.withCommit(epoch(epoch)));
+    }
+
     @Test
-    void aFailedReadAfterTheCommitDoesNotPassForARefusal(@TempDir Path folder) {
+    void aCorrectedEpochIsSkippedUntilARestoreHasUndoneTheWrongOne(@TempDir Path folder) {
         try (TestCluster cluster = new TestCluster(folder)) {
-            CommitOptions epoch = CommitOptions.NONE.withEpoch("scanner", 1);
-            List<DataFile> files = List.of(DataFile.of("batch", 1));
-            long version =
-                    cluster.client.create("t", Schemas.table("id long")).commit(Actions.of(files, List.of()), epoch);
-            Append append = new Append(cluster.client, "t", AppendOptions.DEFAULTS.withCommit(epoch));
-            assertThat(append.lostToItsRepeat(files, version)).isFalse();
+            append(cluster, 1, 1);
+            append(cluster, 2, 666);
+            TableClient table = cluster.client.table("t");
+            assertThat(append(cluster, 2, 2).repeated()).isTrue();
+            assertThat(table.commitForResult(Actions.of(List.of(DataFile.of("unused", 1)), List.of()), epoch(2)))
+                    .isEqualTo(new CommitResult(2, true));
 
-            cluster.expireAllButTheNewestVersion("t");
+            table.restore(1, CommitOptions.NONE);
 
-            assertThatThrownBy(() -> append.lostToItsRepeat(files, version))
-                    .hasMessageContaining("The epoch is committed")
-                    .isInstanceOfSatisfying(LedgerlineException.class, failure -> assertThat(failure.code())
-                            .isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+            assertThat(append(cluster, 2, 2).repeated()).isFalse();
+            assertThat(cluster.select("FROM t ORDER BY id")).containsExactly("(1,)", "(2,)");
         }
     }
 }
