@@ -135,7 +135,14 @@ public final class Contradictions {
         BitSet rows = new BitSet(0);
         for (StreamId stream : leaf.streams) {
             if (!valueless.isEmpty() && stream.role() != StreamId.Role.NULL_COUNT) {
-                valueless.stream().filter(values.apply(stream)::isPresent).forEach(rows::set);
+                Vector bounds = values.apply(stream);
+                for (int row = valueless.nextSetBit(0);
+                        row >= 0 && row < bounds.size;
+                        row = valueless.nextSetBit(row + 1)) {
+                    if (bounds.present[row]) {
+                        rows.set(row);
+                    }
+                }
             }
         }
         return rows;
@@ -149,12 +156,24 @@ public final class Contradictions {
                 Vector maximums = values.apply(StreamId.max(leaf.ordinal, stream.kind()));
                 if (minimums instanceof DoubleVector numbers) {
                     findDoubles(numbers, maximums, rows);
-                } else {
+                } else if (!(minimums instanceof LongVector lows) || mayBeAbove(lows, (LongVector) maximums)) {
                     findAbove(minimums, maximums, reach, rows);
                 }
             }
         }
         return rows;
+    }
+
+    /** A plain pass over the arrays, after which most columns need no other. */
+    private static boolean mayBeAbove(LongVector minimums, LongVector maximums) {
+        long[] lows = minimums.values;
+        long[] highs = maximums.values;
+        for (int row = 0, end = Math.min(minimums.size, maximums.size); row < end; row++) {
+            if (lows[row] > highs[row] && minimums.present[row] && maximums.present[row]) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static void findAbove(Vector minimums, Vector maximums, Reach reach, BitSet rows) {
