@@ -56,3 +56,36 @@ string, and one such string must not stop a migration.
   Spark's use of compactions, and checks Spark's list against the hash on which the other two agree.
 - **Decimal bounds are exact.** delta-rs's writer holds them as `f64`, and prints whole ones through `i64`. A bound is kept
   only if it is short enough to survive that, or too long to have come from it.
+
+## Meaning that the log does not carry
+
+A timestamp partition value without an offset is in the writer's zone, says the protocol. Taking it as UTC shifts every
+row of a table that Spark wrote in Oslo. The zone is not in the log, and the column is not in the data files, so the import
+refuses until it is told. One of the 26 public tables has such values. Collations and `CHAR(n)` are refused because a
+condition would find other rows than it does in Spark. Rules for writers change no stored row, so they are only named.
+
+## An export that delta-rs reads
+
+delta-rs 1.5 refuses the `v2Checkpoint` feature, so the export writes a classic checkpoint.
+
+| option | why not, or why |
+| --- | --- |
+| one JSON commit | needs a log from version 0, and readers hold its paths in memory |
+| one Parquet file | one core writes it, and the writer holds a footer that grows with the table |
+| parts, with files hashed by path as the protocol asks | a pass over the table for each part, or one more sort |
+| **parts, each a range of rows** | the same streaming as the sidecars had |
+
+The protocol wants the hashing so that writers who overwrite each other's parts write the same ones. An export never
+overwrites a part, and Spark, Kernel and delta-rs do not rely on it.
+
+We guessed that the checkpoint was the only obstacle. Running the readers showed more:
+
+- delta-rs turns a bound that is missing beside others into `column >= null`, and a filter on that column then finds no
+  rows, with no error. A maximum of NaN and a missing null count do the same. Filling in a type's extremes would keep more
+  pruning, but Spark can answer `MIN` and `MAX` from statistics. So such a file loses that whole set of bounds.
+- A space in a column's name turned column mapping on, which delta-rs refuses. Spark reads and appends without it.
+- delta-rs joins every path to the table's folder, whether it is `file:///a`, `/a` or `../a`. Only an export into the
+  table's own folder can serve it.
+
+An export of 2M files with 40 columns and `--memory 256MiB` wrote 21 parts in 90 s on a busy machine, with a peak RSS
+of 217 MiB.

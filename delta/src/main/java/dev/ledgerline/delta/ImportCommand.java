@@ -6,7 +6,9 @@ import dev.ledgerline.command.StoreOption;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.delta.importer.DeltaImport;
+import java.time.ZoneId;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,6 +32,13 @@ public final class ImportCommand implements Callable<Integer> {
             description = "The folder that holds _delta_log: a directory, or s3://bucket/prefix.")
     private String source = "";
 
+    @Option(
+            names = "--writer-time-zone",
+            paramLabel = "ZONE",
+            description = "The time zone in which the table was written, such as Europe/Oslo or UTC. Needed only for"
+                    + " timestamp partition values without an offset.")
+    private @Nullable ZoneId writerZone;
+
     @Mixin
     private final StoreOption store = new StoreOption();
 
@@ -43,6 +52,7 @@ public final class ImportCommand implements Callable<Integer> {
                 Progress progress = Progress.start("Importing", 0, "actions")) {
             result = DeltaImport.run(
                     Stores.open(source),
+                    writerZone,
                     Stores.openChecked(store.location(), resources),
                     table,
                     resources,
@@ -51,6 +61,10 @@ public final class ImportCommand implements Callable<Integer> {
         System.out.printf(
                 "Version %d of %s holds Delta version %d: %,d live files (%,d adds and %,d removes now).%n",
                 result.version(), table, result.deltaVersion(), result.liveFiles(), result.adds(), result.removes());
+        if (!result.unenforcedRules().isEmpty()) {
+            System.err.println("Ledgerline does not apply these rules to new rows, so your writers must: "
+                    + String.join(", ", result.unenforcedRules()) + ".");
+        }
         return 0;
     }
 }

@@ -13,6 +13,7 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.store.TestResources;
+import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.delta.exporter.DeltaExport;
 import dev.ledgerline.delta.importer.DeltaImport;
@@ -22,6 +23,7 @@ import dev.ledgerline.s3.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -138,7 +140,7 @@ class DeltaOnSparkTest {
         }
         try (TestResources test = TestResources.create(100 << 20)) {
             Store store = bucket.under("store");
-            DeltaImport.run(bucket.under("delta"), store, "first", test.resources(), count -> {});
+            DeltaImport.run(bucket.under("delta"), null, store, "first", test.resources(), count -> {});
             DeltaExport.run(store, "first", At.newest(), bucket.under("out"), test.resources(), count -> {});
         }
 
@@ -165,6 +167,45 @@ class DeltaOnSparkTest {
 
         assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("typeWidening");
         assertThat(workspace.tableFolder()).doesNotExist();
+    }
+
+    @Test
+    void aPartitionInTheWritersLocalTimeNeedsThatZone() {
+        Delta.spark().conf().set("spark.sql.session.timeZone", "Europe/Oslo");
+        Delta.spark().conf().set("spark.databricks.delta.write.utcTimestampPartitionValues", false);
+        try {
+            Delta.sql(
+                    source,
+                    "CREATE TABLE $T (n INT, at TIMESTAMP) USING delta PARTITIONED BY (at)",
+                    "INSERT INTO $T VALUES (1, '2026-07-01 06:00:00.000001Z'), (2, '2026-12-01 06:00:00Z'), (3, NULL)");
+        } finally {
+            Delta.spark().conf().set("spark.sql.session.timeZone", "UTC");
+            Delta.spark().conf().unset("spark.databricks.delta.write.utcTimestampPartitionValues");
+        }
+        Delta.sql(source, "INSERT INTO $T VALUES (4, '2027-01-01 06:00:00Z')");
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContainingAll("'at'", "--writer-time-zone");
+        assertThat(workspace.withLedger(Ledger::tables)).isEmpty();
+        workspace.importFrom(source, ZoneId.of("Europe/Oslo"));
+
+        assertThat(Delta.rows(Delta.read(workspace.export()).selectExpr("concat_ws(' ', n, string(at)) AS row")))
+                .map(row -> Workspace.json(row).get("row").asText())
+                .containsExactly("1 2026-07-01 06:00:00.000001", "2 2026-12-01 06:00:00", "3", "4 2027-01-01 06:00:00");
+    }
+
+    @Test
+    void aPaddedColumnIsRefusedAndRulesForWritersAreNamed() {
+        Path padded = folder.resolve("padded");
+        Delta.sql(padded, "CREATE TABLE $T (code CHAR(5)) USING delta");
+        Delta.sql(
+                source,
+                "CREATE TABLE $T (code VARCHAR(5), n INT DEFAULT 7) USING delta TBLPROPERTIES"
+                        + " ('delta.appendOnly' = 'true', 'delta.feature.allowColumnDefaults' = 'supported')",
+                "ALTER TABLE $T ADD CONSTRAINT positive CHECK (n > 0)");
+
+        assertThatThrownBy(() -> workspace.importFrom(padded)).hasMessageContainingAll("'code'", "char(5)", "RTRIM");
+        assertThat(String.join(", ", workspace.importFrom(source).unenforcedRules()))
+                .contains("length limit of 'code'", "default of 'n'", "constraint 'positive'", "appendOnly");
     }
 
     @Test

@@ -111,6 +111,40 @@ class LogReplayTest {
     }
 
     @Test
+    void aTableThatRedirectsItsWritersIsRefused() throws IOException {
+        commit(1, withSetting("delta.redirectWriterOnly-preview", "elsewhere"));
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("redirects");
+    }
+
+    @Test
+    void aCollationIsRefusedAtAnyDepthUnlessItIsBinary() throws IOException {
+        String inner = "{'name':'city','type':'string','metadata':{'__COLLATIONS':{'city':'spark.UTF8_LCASE'}}}";
+        String struct = "{'type':'struct','fields':[" + inner + "]}";
+        String metadata = METADATA.replace("\\'long\\'", struct.replace("'", "\\'"));
+        commit(1, metadata);
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContainingAll("'city'", "UTF8_LCASE");
+
+        commit(2, metadata.replace("LCASE", "BINARY"));
+        assertThat(workspace.importFrom(source).deltaVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void aNegativeCountAndABoundInAnUnknownZoneAreLeftOut() throws IOException {
+        String stats =
+                "{'numRecords':-1,'minValues':{'n':'2026-12-01T08:00:00.000'},'maxValues':{'n':'2026-12-01T09:00:00.000-01:00'}}";
+        commit(
+                1,
+                METADATA.replace("long", "timestamp"),
+                "{'add':{'path':'a','size':1,'stats':'" + stats.replace("'", "\\'") + "'}}");
+
+        workspace.importFrom(source);
+
+        assertThat(workspace.files().get("a").get("stats"))
+                .hasToString("{\"maxValues\":{\"n\":\"2026-12-01T10:00:00.000Z\"}}");
+    }
+
+    @Test
     void aVoidColumnIsRefusedWithItsType() throws IOException {
         commit(1, METADATA.replace("long", "void"));
 
@@ -191,7 +225,7 @@ class LogReplayTest {
     }
 
     @Test
-    void anExportOfManySidecarsImportsWithTheSameFiles(@TempDir Path elsewhere) throws IOException {
+    void anExportOfManyPartsImportsWithTheSameFiles(@TempDir Path elsewhere) throws IOException {
         commit(
                 1,
                 Stream.iterate(0, i -> i + 1)
@@ -205,13 +239,16 @@ class LogReplayTest {
         try (Workspace second = new Workspace(elsewhere)) {
             second.importFrom(source);
 
-            assertThat(source.resolve("_delta_log/_sidecars").toFile().list()).hasSize(2);
+            assertThat(source.resolve("_delta_log").toFile().list())
+                    .filteredOn(name -> name.endsWith(".parquet"))
+                    .hasSize(2);
             assertThat(second.files()).hasSize(140_000).isEqualTo(workspace.files());
         }
     }
 
     private static String add(String path, long size) {
-        return "{'add':{'path':'" + path + "','size':" + size + ",'stats':'{\\'minValues\\':{\\'n\\':" + size + "}}'}}";
+        return "{'add':{'path':'" + path + "','size':" + size
+                + ",'stats':'{\\'nullCount\\':{\\'n\\':0},\\'minValues\\':{\\'n\\':" + size + "}}'}}";
     }
 
     private static String remove(String path, long millis) {

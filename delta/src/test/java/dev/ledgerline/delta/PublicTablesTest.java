@@ -9,11 +9,13 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.spark.sql.delta.DeltaLog;
 import org.apache.spark.sql.delta.actions.AddFile;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,18 +23,24 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The test tables of Delta Lake, Delta Kernel and delta-rs, which are kept beside the repository. */
-@EnabledIf(value = "tablesArePresent", disabledReason = "../shared/delta-tables is absent")
+@EnabledIf(value = "tablesArePresent", disabledReason = "../shared/delta-tables.tar.gz is absent")
 class PublicTablesTest {
-    private static final Path TABLES = Path.of(System.getProperty("shared", "../../shared"), "delta-tables")
-            .toAbsolutePath()
-            .normalize();
+    private static final Path ARCHIVE = Path.of(System.getProperty("shared", "../../shared"), "delta-tables.tar.gz");
+
+    private static Path tables;
 
     static boolean tablesArePresent() {
-        return Files.isDirectory(TABLES);
+        return Files.isRegularFile(ARCHIVE);
+    }
+
+    @BeforeAll
+    static void unpack(@TempDir Path folder) throws Exception {
+        Programs.run(new ProcessBuilder("tar", "-xzf", ARCHIVE.toString(), "-C", folder.toString()));
+        tables = folder.resolve("delta-tables");
     }
 
     static Stream<Arguments> expected() throws IOException {
-        return Files.readAllLines(TABLES.resolve("expected.tsv"), UTF_8).stream()
+        return Files.readAllLines(tables.resolve("expected.tsv"), UTF_8).stream()
                 .skip(1)
                 .map(line -> line.split("\t"))
                 .map(row -> Arguments.of(row[0], Long.valueOf(row[1]), Long.valueOf(row[2]), row[3], row[4]));
@@ -43,10 +51,10 @@ class PublicTablesTest {
     void eachImportsWithDeltasFilesAndExportsWithItsRows(
             String name, long version, long liveFiles, String pathsHash, String rows, @TempDir Path folder)
             throws Exception {
-        Path source = TABLES.resolve(name);
+        Path source = tables.resolve(name);
         Map<Path, Long> untouched = Workspace.stamps(source);
         try (Workspace workspace = new Workspace(folder)) {
-            DeltaImport.Result result = workspace.importFrom(source);
+            DeltaImport.Result result = workspace.importFrom(source, ZoneOffset.UTC);
 
             assertThat(result.deltaVersion()).isEqualTo(version);
             assertThat(result.liveFiles()).isEqualTo(liveFiles);

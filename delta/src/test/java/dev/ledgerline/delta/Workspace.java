@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -44,7 +45,11 @@ final class Workspace implements AutoCloseable {
     }
 
     DeltaImport.Result importFrom(Path delta) {
-        return DeltaImport.run(Stores.open(delta.toString()), store, TABLE, test.resources(), count -> {});
+        return importFrom(delta, null);
+    }
+
+    DeltaImport.Result importFrom(Path delta, ZoneId writerZone) {
+        return DeltaImport.run(Stores.open(delta.toString()), writerZone, store, TABLE, test.resources(), count -> {});
     }
 
     Path export() {

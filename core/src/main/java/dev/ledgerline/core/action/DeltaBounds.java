@@ -2,6 +2,7 @@ package dev.ledgerline.core.action;
 
 import dev.ledgerline.api.schema.DataType;
 import java.math.BigDecimal;
+import java.nio.CharBuffer;
 
 /** Which bounds in a Delta Lake log hold whatever wrote them. A log does not say reliably what did. */
 final class DeltaBounds {
@@ -30,6 +31,10 @@ final class DeltaBounds {
             return number.signum() == 0
                     || number.precision() > (decimal.scale() == 0 ? DIGITS_A_LONG_PRINTS : DIGITS_A_DOUBLE_PRINTS)
                     || (long) number.precision() - number.scale() + decimal.scale() <= DIGITS_A_DOUBLE_KEEPS;
+        }
+        if (type == DataType.Primitive.TIMESTAMP) {
+            // Without an offset, it may be the writer's local time.
+            return Times.hasOffset(CharBuffer.wrap(bound.chars, bound.start, bound.length()));
         }
         // The protocol gives binary bounds no spelling.
         return type != DataType.Primitive.BINARY;

@@ -68,7 +68,11 @@ final class StatsParser {
         if (counts.isPresent(slots.row())) {
             throw badRequest("\"numRecords\" appears twice.");
         }
-        counts.set(slots.row(), Tokens.requireCount(json, "numRecords"));
+        if (fromDeltaLog && Tokens.count(json) < 0) {
+            json.skipChildren();
+        } else {
+            counts.set(slots.row(), Tokens.requireCount(json, "numRecords"));
+        }
     }
 
     private void parseSection(JsonParser json, Section section) throws IOException {

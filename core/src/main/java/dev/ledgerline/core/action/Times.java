@@ -2,6 +2,7 @@ package dev.ledgerline.core.action;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.util.regex.Pattern;
 
 /**
  * Dates and timestamps as ISO 8601 and SQL spell them. An action holds a dozen, and {@code DateTimeFormatter} would
@@ -12,6 +13,8 @@ public final class Times {
     private static final long SECONDS_PER_DAY = 86_400;
     private static final String DATE_FORM = "Write a date such as 2026-12-01.";
     private static final String TIMESTAMP_FORM = "Write a timestamp such as 2026-12-01T08:00:00.000Z.";
+
+    private static final Pattern OFFSET = Pattern.compile(":[\\d.]+ ?[A-Za-z+-]");
 
     private Times() {}
 
@@ -31,6 +34,11 @@ public final class Times {
      */
     public static long parseTimestamp(String text, Rounding rounding) {
         return parseTimestamp(new Token().set(text), rounding);
+    }
+
+    /** Whether a timestamp ends with {@code Z} or an offset, and so names one instant wherever it is read. */
+    public static boolean hasOffset(CharSequence timestamp) {
+        return OFFSET.matcher(timestamp).find();
     }
 
     static long parseDate(Token text) {

@@ -15,23 +15,21 @@ import dev.ledgerline.delta.log.LogListing;
 import dev.ledgerline.delta.log.LogPaths;
 import dev.ledgerline.delta.log.Workers;
 import dev.ledgerline.delta.parquet.ParquetOutput;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.parquet.example.data.Group;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Writes version N as a Delta log that starts at N, as one does after its older commits were cleaned up. The sidecars
- * come first, so a log that a reader can find is whole.
+ * Writes version N as a Delta log that starts at N, as one does after its older commits were cleaned up. The checkpoint
+ * comes first, and readers pass over one that lacks a part, so a log that they can read is whole.
  */
 public final class DeltaExport {
-    private static final int SIDECAR_FILES = 1 << 17;
+    private static final int PART_FILES = 1 << 17;
     /** A leaf's three statistics in a batch, with their text. */
     private static final int LEAF_BYTES = 64;
 
@@ -42,7 +40,6 @@ public final class DeltaExport {
     private final LongConsumer progress;
     private final DeltaSchema schema;
     private final Workers workers;
-    private final String id = UUID.randomUUID().toString();
 
     public record Result(long version, long files) {}
 
@@ -80,61 +77,67 @@ public final class DeltaExport {
         }
         long files = view.files().stream().mapToLong(MaskedRun::liveRows).sum();
         long now = resources.platform().nowMillis();
-        JsonBuffer checkpoint = new JsonBuffer(1 << 16);
-        line("protocol", schema.protocol(), checkpoint);
-        line("metaData", schema.metadata(now), checkpoint);
-        JsonBuffer commit = new JsonBuffer(1 << 16);
-        line("commitInfo", Map.of("timestamp", now, "operation", "CONVERT", "engineInfo", "Ledgerline"), commit);
-        commit.raw(checkpoint.array(), 0, checkpoint.size());
+        List<Map<String, Object>> header =
+                List.of(Map.of("protocol", schema.protocol()), Map.of("metaData", schema.metadata(now)));
+        int parts = writeCheckpoint(header);
 
-        line("checkpointMetadata", Map.of("version", view.version()), checkpoint);
-        writeSidecars(now).forEach(sidecar -> line("sidecar", sidecar, checkpoint));
-        String prefix = LogListing.prefixOf(view.version());
-        publish(prefix + ".checkpoint." + id + ".json", checkpoint.view());
-        publish(prefix + ".json", commit.view());
+        Map<String, Object> info = Map.of("timestamp", now, "operation", "CONVERT", "engineInfo", "Ledgerline");
+        publish(
+                LogListing.prefixOf(view.version()) + ".json",
+                List.of(Map.of("commitInfo", info), header.get(0), header.get(1)));
+        Map<String, Object> last = new HashMap<>(Map.of("version", view.version(), "size", files + header.size()));
+        if (parts > 1) {
+            last.put("parts", parts);
+        }
+        publish(LogListing.FOLDER + "_last_checkpoint", List.of(last));
         return new Result(view.version(), files);
     }
 
-    private List<Object> writeSidecars(long nowMillis) {
-        List<List<Slice>> sidecars = planSidecars();
-        Object[] written = new Object[sidecars.size()];
-        workers.run(sidecars.size(), draw -> {
+    /** Returns the number of parts. The first holds the header. */
+    private int writeCheckpoint(List<Map<String, Object>> header) {
+        List<List<Slice>> parts = planParts();
+        workers.run(parts.size(), draw -> {
             for (int next = draw.getAsInt(); next >= 0; next = draw.getAsInt()) {
-                List<Slice> slices = sidecars.get(next);
-                String name = "%s-%06d.parquet".formatted(id, next);
-                long size = ParquetOutput.write(
+                int number = next;
+                String place = parts.size() == 1 ? "" : ".%010d.%010d".formatted(number + 1, parts.size());
+                ParquetOutput.write(
                         target,
-                        LogListing.FOLDER + "_sidecars/" + name,
-                        SidecarRows.SCHEMA,
+                        LogListing.prefixOf(view.version()) + ".checkpoint" + place + ".parquet",
+                        CheckpointRows.SCHEMA,
                         Map.of(),
                         workers.bytesEach() / 4,
-                        sidecar -> copy(slices, sidecar));
-                written[next] = Map.of("path", name, "sizeInBytes", size, "modificationTime", nowMillis);
+                        part -> {
+                            if (number == 0) {
+                                header.forEach(action -> part.accept(CheckpointRows.of(action)));
+                            }
+                            copy(parts.get(number), part);
+                        });
             }
         });
-        return Arrays.asList(written);
+        return parts.size();
     }
 
-    private List<List<Slice>> planSidecars() {
-        List<List<Slice>> sidecars = new ArrayList<>();
-        int room = 0;
+    private List<List<Slice>> planParts() {
+        List<List<Slice>> parts = new ArrayList<>();
+        parts.add(new ArrayList<>());
+        int room = PART_FILES;
         for (MaskedRun run : view.files()) {
             for (int from = 0; from < run.run().rows(); ) {
                 if (room == 0) {
-                    sidecars.add(new ArrayList<>());
-                    room = SIDECAR_FILES;
+                    parts.add(new ArrayList<>());
+                    room = PART_FILES;
                 }
                 int rows = Math.min(room, run.run().rows() - from);
-                sidecars.get(sidecars.size() - 1).add(new Slice(run, from, from + rows));
+                parts.get(parts.size() - 1).add(new Slice(run, from, from + rows));
                 from += rows;
                 room -= rows;
             }
         }
-        return sidecars;
+        return parts;
     }
 
-    private void copy(List<Slice> slices, Consumer<Group> sidecar) {
-        SidecarRows adds = new SidecarRows(schema.withPhysicalNames(), this::uriOf);
+    private void copy(List<Slice> slices, Consumer<Group> part) {
+        CheckpointRows adds = new CheckpointRows(schema.withPhysicalNames(), this::uriOf);
         BlockReader reader = new BlockReader();
         RowBatch batch = new RowBatch();
         int batchRows = (int) Math.max(
@@ -150,7 +153,7 @@ public final class DeltaExport {
             for (int from = 0; from < rows.length; from += batchRows) {
                 batch.clear();
                 reader.readRows(slice.run().run(), rows, from, Math.min(rows.length, from + batchRows), batch);
-                adds.write(batch, sidecar);
+                adds.write(batch, part);
                 progress.accept(batch.rows());
             }
         }
@@ -160,8 +163,10 @@ public final class DeltaExport {
         return LogPaths.uriOf(target.location(), (external ? view.definition().root() : tableFolder) + "/" + path);
     }
 
-    private void publish(String name, ByteBuffer content) {
-        if (!target.create(name, content)) {
+    private void publish(String name, List<Map<String, Object>> lines) {
+        JsonBuffer content = new JsonBuffer(1 << 16);
+        lines.forEach(line -> content.raw(Json.toBytes(line)).raw('\n'));
+        if (!target.create(name, content.view())) {
             throw occupied();
         }
     }
@@ -169,9 +174,5 @@ public final class DeltaExport {
     private LedgerlineException occupied() {
         return LedgerlineException.badRequest(
                 target.location() + " already holds a Delta log. Export to another folder, or delete its _delta_log.");
-    }
-
-    private static void line(String kind, Object action, JsonBuffer out) {
-        out.raw(Json.toBytes(Map.of(kind, action))).raw('\n');
     }
 }

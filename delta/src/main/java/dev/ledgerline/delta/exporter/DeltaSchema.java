@@ -12,11 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /** A table's definition as Delta Lake's {@code protocol} and {@code metaData}. */
 final class DeltaSchema {
-    private static final Pattern NEEDS_MAPPING = Pattern.compile("[ ,;{}()\\n\\t=]");
 
     private final TableDefinition table;
     private final boolean mapped;
@@ -26,8 +24,7 @@ final class DeltaSchema {
     DeltaSchema(TableDefinition table) {
         this.table = table;
         mapped = Fields.all(table.schema()).stream()
-                .anyMatch(field -> field.metadata().containsKey(Field.PHYSICAL_NAME_KEY)
-                        || NEEDS_MAPPING.matcher(field.name()).find());
+                .anyMatch(field -> !field.physicalName().equals(field.name()));
         greatestId = Fields.greatestMappingId(table.schema());
         columns = Fields.map(table.schema(), this::exported);
     }
@@ -39,13 +36,17 @@ final class DeltaSchema {
                 table.partitionColumns().stream().map(Field::physicalName).toList());
     }
 
+    /** Asks as little of readers as the columns allow, since many refuse a feature that they do not know. */
     Map<String, Object> protocol() {
-        List<String> features = new ArrayList<>(List.of("v2Checkpoint"));
+        List<String> features = new ArrayList<>();
         if (mapped) {
             features.add("columnMapping");
         }
         if (columns.stream().anyMatch(column -> holdsLocalTimestamps(column.type()))) {
             features.add("timestampNtz");
+        }
+        if (features.isEmpty()) {
+            return Map.of("minReaderVersion", 1, "minWriterVersion", 2);
         }
         // Delta's writers enforce NOT NULL through this feature.
         List<String> writerFeatures = new ArrayList<>(features);
@@ -63,7 +64,6 @@ final class DeltaSchema {
 
     Map<String, Object> metadata(long createdMillis) {
         Map<String, String> settings = new LinkedHashMap<>();
-        settings.put("delta.checkpointPolicy", "v2");
         if (mapped) {
             settings.put("delta.columnMapping.mode", "name");
             settings.put("delta.columnMapping.maxColumnId", Integer.toString(greatestId));

@@ -16,6 +16,7 @@ final class ActionFeed {
     private final List<Field> partitionColumns;
     private final String root;
     private final DataFiles dataFiles;
+    private final PartitionTimes times;
     private final long oldestRemovalMillis;
     private final ObjIntConsumer<JsonBuffer> chunks;
     private final JsonBuffer lines = new JsonBuffer(1 << 16);
@@ -26,10 +27,15 @@ final class ActionFeed {
      * @param chunks takes whole lines and their count
      */
     ActionFeed(
-            TableDefinition table, DataFiles dataFiles, long oldestRemovalMillis, ObjIntConsumer<JsonBuffer> chunks) {
+            TableDefinition table,
+            DataFiles dataFiles,
+            PartitionTimes times,
+            long oldestRemovalMillis,
+            ObjIntConsumer<JsonBuffer> chunks) {
         this.partitionColumns = table.partitionColumns();
         this.root = Objects.requireNonNull(table.root());
         this.dataFiles = dataFiles;
+        this.times = times;
         this.oldestRemovalMillis = oldestRemovalMillis;
         this.chunks = chunks;
     }
@@ -88,7 +94,7 @@ final class ActionFeed {
             if (value.isMissingNode() || value.isNull()) {
                 lines.raw("null");
             } else {
-                lines.string(value.asText());
+                lines.string(times.resolve(column, value.asText()));
             }
             separator = ",";
         }

@@ -20,10 +20,12 @@ import dev.ledgerline.delta.log.LogFile;
 import dev.ledgerline.delta.log.LogListing;
 import dev.ledgerline.delta.log.TableHeader;
 import dev.ledgerline.delta.log.Workers;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a table up to the newest version of a Delta table, in one commit. The Delta version is that commit's epoch,
@@ -34,6 +36,7 @@ public final class DeltaImport {
     private static final String REMEDY = " Import into a new table, or drop this one first.";
 
     private final Store source;
+    private final PartitionTimes times;
     private final Resources resources;
     private final LongConsumer progress;
     private final LogListing log;
@@ -41,11 +44,13 @@ public final class DeltaImport {
     private final TableHeader header;
     private final TableDefinition definition;
 
-    /** The table afterwards, and how many adds and removes this run committed. */
-    public record Result(long version, long deltaVersion, long liveFiles, long adds, long removes) {}
+    /** The table afterwards, how many adds and removes this run committed, and the rules for writers that it lacks. */
+    public record Result(
+            long version, long deltaVersion, long liveFiles, long adds, long removes, List<String> unenforcedRules) {}
 
-    private DeltaImport(Store source, Resources resources, LongConsumer progress) {
+    private DeltaImport(Store source, @Nullable ZoneId writerZone, Resources resources, LongConsumer progress) {
         this.source = source;
+        this.times = new PartitionTimes(writerZone);
         this.resources = resources;
         this.progress = progress;
         log = new LogListing(source);
@@ -61,15 +66,22 @@ public final class DeltaImport {
      * Creates the table, or brings it up to date.
      *
      * @param source the Delta table's folder, which is only read
+     * @param writerZone that of timestamp partition values without an offset, which are refused if it is null
      * @param progress told how many more actions are sorted
      */
-    public static Result run(Store source, Store store, String name, Resources resources, LongConsumer progress) {
+    public static Result run(
+            Store source,
+            @Nullable ZoneId writerZone,
+            Store store,
+            String name,
+            Resources resources,
+            LongConsumer progress) {
         String folder = store.under(name).location() + "/";
         if (folder.startsWith(source.location() + "/") || (source.location() + "/").startsWith(folder)) {
             throw LedgerlineException.badRequest("The table's folder " + folder + " overlaps the Delta table's, which"
                     + " must stay unchanged. Choose another store or table name.");
         }
-        DeltaImport delta = new DeltaImport(source, resources, progress);
+        DeltaImport delta = new DeltaImport(source, writerZone, resources, progress);
         try (Ledger ledger = Ledger.embedded(store, resources)) {
             return ledger.tables().contains(name)
                     ? delta.update(ledger.table(name), store.under(name))
@@ -93,7 +105,7 @@ public final class DeltaImport {
         TableInfo before = table.describe(At.newest());
         long imported = importedVersion(table, before);
         if (imported == log.newestVersion()) {
-            return new Result(before.version(), imported, before.liveFiles(), 0, 0);
+            return new Result(before.version(), imported, before.liveFiles(), 0, 0, header.rulesForWriters(definition));
         }
         List<Field> newColumns = newColumns(table.name(), before.definition());
         Change change = sortSince(imported, table, folder);
@@ -104,7 +116,13 @@ public final class DeltaImport {
         }
         version = table.adopt(change, options.withVersion(version + 1).withEpoch(app(), log.newestVersion()));
         long liveFiles = table.describe(At.version(version)).liveFiles();
-        return new Result(version, log.newestVersion(), liveFiles, change.addCount(), change.removeCount());
+        return new Result(
+                version,
+                log.newestVersion(),
+                liveFiles,
+                change.addCount(),
+                change.removeCount(),
+                header.rulesForWriters(definition));
     }
 
     private Change sortSince(long imported, Table table, Store folder) {
@@ -112,7 +130,7 @@ public final class DeltaImport {
                 source, folder, definition, header.mapsColumnsById(), new Workers(resources).bytesEach() / 2);
         List<String> newCommits = imported < 0 ? null : log.commitsAfter(imported);
         try (ChangeBuilder builder = table.newChange(ActionSchema.ofDeltaLog(definition))) {
-            LogSort sort = new LogSort(definition, dataFiles, builder, resources, progress);
+            LogSort sort = new LogSort(definition, dataFiles, times, builder, resources, progress);
             if (newCommits != null) {
                 return sort.run(LogFile.ofCommits(source, newCommits), List.of(), Long.MIN_VALUE);
             }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class LogSort {
     private final TableDefinition table;
     private final DataFiles dataFiles;
+    private final PartitionTimes times;
     private final ChangeBuilder builder;
     private final Resources resources;
     private final LongConsumer progress;
@@ -26,11 +27,13 @@ final class LogSort {
     LogSort(
             TableDefinition table,
             DataFiles dataFiles,
+            PartitionTimes times,
             ChangeBuilder builder,
             Resources resources,
             LongConsumer progress) {
         this.table = table;
         this.dataFiles = dataFiles;
+        this.times = times;
         this.builder = builder;
         this.resources = resources;
         this.progress = progress;
@@ -39,11 +42,11 @@ final class LogSort {
     /** @param held files of the table that are to be removed unless the log leaves them live */
     Change run(List<LogFile> files, List<MaskedRun> held, long oldestRemovalMillis) {
         Replay replay = new Replay(files, resources);
-        ActionFeed gone = new ActionFeed(table, dataFiles, oldestRemovalMillis, this::feed);
+        ActionFeed gone = new ActionFeed(table, dataFiles, times, oldestRemovalMillis, this::feed);
         replay.reconcile(held, gone::remove);
         gone.flush();
         new Workers(resources).run(files.size(), draw -> {
-            ActionFeed actions = new ActionFeed(table, dataFiles, oldestRemovalMillis, this::feed);
+            ActionFeed actions = new ActionFeed(table, dataFiles, times, oldestRemovalMillis, this::feed);
             for (int file = draw.getAsInt(); file >= 0; file = draw.getAsInt()) {
                 replay.forEachNewest(file, actions::accept);
             }

@@ -28,6 +28,7 @@ public final class TableHeader {
     private static final int NEWEST_READER_VERSION = 3;
     private static final Set<String> READER_FEATURES =
             Set.of("columnMapping", "deletionVectors", "timestampNtz", "v2Checkpoint", "vacuumProtocolCheck");
+    private static final String CONSTRAINT = "delta.constraints.";
     private static final Pattern INTERVAL = Pattern.compile("(\\d{1,9})\\s*(week|day|hour|minute|second)");
 
     private JsonNode protocol = MissingNode.getInstance();
@@ -68,6 +69,7 @@ public final class TableHeader {
         if (!((mappingMode().equals("none") ? withoutMapping(schema) : schema) instanceof DataType.Struct row)) {
             throw badRequest("The Delta table's schema is not a struct.");
         }
+        Fields.all(row.fields()).forEach(ColumnRules::checkComparisons);
         TableDefinition unpartitioned = TableDefinition.of(row.fields(), List.of());
         List<String> partitionBy = new ArrayList<>();
         for (JsonNode name : metadata.path("partitionColumns")) {
@@ -76,6 +78,21 @@ public final class TableHeader {
         return TableDefinition.of(row.fields(), partitionBy)
                 .withRetention(retention())
                 .withRoot(root);
+    }
+
+    /** What Delta's writers enforce or fill in, and Ledgerline's do not, in words. No stored row depends on it. */
+    public List<String> rulesForWriters(TableDefinition table) {
+        List<String> rules = new ArrayList<>();
+        Fields.all(table.schema()).forEach(column -> rules.addAll(ColumnRules.forWriters(column)));
+        for (var setting : metadata.path("configuration").properties()) {
+            if (setting.getKey().startsWith(CONSTRAINT)) {
+                rules.add("the constraint '" + setting.getKey().substring(CONSTRAINT.length()) + "'");
+            }
+        }
+        if (setting("delta.appendOnly", "").equals("true")) {
+            rules.add("the ban on changing rows (delta.appendOnly)");
+        }
+        return rules;
     }
 
     private void keepFirst(String kind, JsonNode action) {
@@ -96,6 +113,11 @@ public final class TableHeader {
         if (!setting("delta.coordinatedCommits.commitCoordinator-preview", "").isEmpty()) {
             throw badRequest("The Delta table has a commit coordinator, so its folder may lack its newest commits."
                     + " Remove it with ALTER TABLE ... DROP FEATURE 'coordinatedCommits-preview'.");
+        }
+        if (!setting("delta.redirectWriterOnly-preview", "").isEmpty()) {
+            throw badRequest(
+                    "The Delta table redirects to another (delta.redirectWriterOnly-preview), so its folder may"
+                            + " lack its newest commits. Import the table that it redirects to.");
         }
         for (JsonNode feature : protocol.path("readerFeatures")) {
             if (!READER_FEATURES.contains(feature.asText())) {

@@ -2,17 +2,16 @@ package dev.ledgerline.delta.exporter;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
-import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.ValueCodec;
-import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.parquet.example.data.Group;
@@ -21,10 +20,10 @@ import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 
-/** Turns rows of a run into the adds of a sidecar file. Not thread-safe. */
-final class SidecarRows {
+/** Turns rows of a run into the adds of a checkpoint. Not thread-safe. */
+final class CheckpointRows {
     static final MessageType SCHEMA = MessageTypeParser.parseMessageType("""
-            message sidecar {
+            message checkpoint {
               optional group add {
                 optional binary path (STRING);
                 optional group partitionValues (MAP) {
@@ -40,14 +39,30 @@ final class SidecarRows {
                 optional int64 deletionTimestamp;
                 optional boolean dataChange;
               }
+              optional group protocol {
+                optional int32 minReaderVersion;
+                optional int32 minWriterVersion;
+                optional group readerFeatures (LIST) { repeated group list { optional binary element (STRING); } }
+                optional group writerFeatures (LIST) { repeated group list { optional binary element (STRING); } }
+              }
+              optional group metaData {
+                optional binary id (STRING);
+                optional group format {
+                  optional binary provider (STRING);
+                  optional group options (MAP) {
+                    repeated group key_value { required binary key (STRING); optional binary value (STRING); }
+                  }
+                }
+                optional binary schemaString (STRING);
+                optional group partitionColumns (LIST) { repeated group list { optional binary element (STRING); } }
+                optional group configuration (MAP) {
+                  repeated group key_value { required binary key (STRING); optional binary value (STRING); }
+                }
+                optional int64 createdTime;
+              }
             }""");
 
-    /** From this length on, Ledgerline takes a maximum for a prefix, which Delta's readers do not. */
-    private static final int PREFIX_CHARACTERS = 32;
-
-    private static final String LAST_CHARACTER = Character.toString(Character.MAX_CODE_POINT);
-
-    private final List<Leaf> leaves;
+    private final DeltaStatistics statistics;
     private final List<Field> partitionColumns;
     private final List<ValueCodec> partitionCodecs;
     private final ActionWriter writer;
@@ -58,8 +73,8 @@ final class SidecarRows {
      * @param table with physical names
      * @param uris gives a file's URI from its path and whether it lies under the read-only root
      */
-    SidecarRows(TableDefinition table, BiFunction<String, Boolean, String> uris) {
-        this.leaves = table.leaves();
+    CheckpointRows(TableDefinition table, BiFunction<String, Boolean, String> uris) {
+        this.statistics = new DeltaStatistics(table);
         this.partitionColumns = table.partitionColumns();
         this.partitionCodecs = partitionColumns.stream()
                 .map(column -> ValueCodec.of(column.type()))
@@ -68,9 +83,37 @@ final class SidecarRows {
         this.uris = uris;
     }
 
-    /** Changes the batch's bounds. */
-    void write(RowBatch files, Consumer<Group> sidecar) {
-        leaves.forEach(leaf -> loosenBounds(leaf, files));
+    /** The row of a {@code protocol} or a {@code metaData}, from the action as a commit has it. */
+    static Group of(Map<String, Object> action) {
+        Group row = new SimpleGroup(SCHEMA);
+        action.forEach((kind, fields) -> set(row, kind, fields));
+        return row;
+    }
+
+    private static void set(Group parent, String name, Object value) {
+        if (value instanceof List<?> elements) {
+            Group list = parent.addGroup(name);
+            elements.forEach(element -> set(list.addGroup("list"), "element", element));
+        } else if (value instanceof Map<?, ?> members) {
+            Group group = parent.addGroup(name);
+            if (group.getType().containsField("key_value")) {
+                members.forEach((key, text) ->
+                        group.addGroup("key_value").append("key", (String) key).append("value", (String) text));
+            } else {
+                members.forEach((key, member) -> set(group, (String) key, member));
+            }
+        } else if (value instanceof Integer number) {
+            parent.add(name, number);
+        } else if (value instanceof Long number) {
+            parent.add(name, number);
+        } else {
+            parent.add(name, (String) value);
+        }
+    }
+
+    /** Changes the batch's statistics. */
+    void write(RowBatch files, Consumer<Group> part) {
+        statistics.loosen(files);
         for (int row = 0; row < files.rows(); row++) {
             Group action = new SimpleGroup(SCHEMA);
             boolean external = (files.flags().get(row) & RowBatch.EXTERNAL) != 0;
@@ -84,21 +127,7 @@ final class SidecarRows {
             if (writer.stats(files, row, stats)) {
                 add.append("stats", Binary.fromReusedByteArray(stats.array(), 0, stats.size()));
             }
-            sidecar.accept(action);
-        }
-    }
-
-    private static void loosenBounds(Leaf leaf, RowBatch files) {
-        if (leaf.type() == DataType.Primitive.BINARY) {
-            files.vector(StreamId.min(leaf.ordinal(), Kind.BYTES)).clear();
-            files.vector(StreamId.max(leaf.ordinal(), Kind.BYTES)).clear();
-        } else if (leaf.type() == DataType.Primitive.STRING) {
-            BytesVector maxima = files.bytes(StreamId.max(leaf.ordinal(), Kind.BYTES));
-            for (int row = 0; row < maxima.size(); row++) {
-                if (maxima.isPresent(row) && maxima.length(row) >= PREFIX_CHARACTERS) {
-                    maxima.set(row, JsonBuffer.literal(maxima.text(row) + LAST_CHARACTER));
-                }
-            }
+            part.accept(action);
         }
     }
 
