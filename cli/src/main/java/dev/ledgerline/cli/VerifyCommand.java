@@ -3,13 +3,14 @@ package dev.ledgerline.cli;
 import static dev.ledgerline.command.Counts.count;
 
 import dev.ledgerline.api.VerifyReport;
-import dev.ledgerline.client.TableClient;
-import dev.ledgerline.core.table.Table;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "verify")
 final class VerifyCommand implements Callable<Integer> {
@@ -19,18 +20,42 @@ final class VerifyCommand implements Callable<Integer> {
     @Mixin
     private OutputOption output = new OutputOption();
 
+    @Option(
+            names = "--data",
+            description = "Also read every data file, and compare it with its entry: size, types and statistics.")
+    private boolean data;
+
+    /** The coordinator's report, with the data files' problems if they were read. */
+    record Report(long version, long files, long objects, boolean dataFilesRead, List<String> problems) {}
+
     @Override
     public Integer call() throws IOException {
-        VerifyReport report = upkeep.run("Verifying", TableClient::verify, Table::verify);
+        Report report = upkeep.run(
+                "Verifying",
+                table -> withData(table.verify(), version -> DataVerifier.problemsOf(table, version)),
+                table -> withData(table.verify(), version -> DataVerifier.problemsOf(table, version)));
         output.print(report, () -> describe(report));
         return report.problems().isEmpty() ? 0 : ExitCodes.FAILED;
     }
 
-    private static String describe(VerifyReport report) {
+    /** A damaged log may list the wrong files, so its problems come first. */
+    private Report withData(VerifyReport log, LongFunction<List<String>> dataProblems) {
+        boolean reads = data && log.problems().isEmpty();
+        return new Report(
+                log.version(),
+                log.files(),
+                log.objects(),
+                reads,
+                reads ? dataProblems.apply(log.version()) : log.problems());
+    }
+
+    private static String describe(Report report) {
         if (report.problems().isEmpty()) {
-            return "Version %s is sound: %s, in %s.\n"
-                    .formatted(
-                            report.version(), count(report.files(), "file"), count(report.objects(), "stored object"));
+            String sound = report.dataFilesRead()
+                    ? "Version %s is sound: %s, in %s. Every data file agrees with its entry.\n"
+                    : "Version %s is sound as far as its log goes: %s, in %s. The data files were not opened; --data checks them.\n";
+            return sound.formatted(
+                    report.version(), count(report.files(), "file"), count(report.objects(), "stored object"));
         }
         return "Version " + report.version() + " has problems:\n"
                 + report.problems().stream()

@@ -169,6 +169,12 @@ class CommandsTest {
 
         assertThat(product.output("verify", table)).contains("Version 2 is sound");
         assertThat(product.output("verify", table, "--store", product.store())).contains("Version 2 is sound");
+        Product.Result absent = product.run("verify", table, "--data");
+        assertThat(absent.status()).isOne();
+        assertThat(absent.out()).contains(".parquet is missing");
+        assertThat(product.run("verify", table, "--data", "--store", product.store())
+                        .out())
+                .isEqualTo(absent.out());
         assertThat(product.output("vacuum", table, "--dry-run")).isEmpty();
         assertThat(product.output("vacuum", table)).isEqualTo("Deleted 0 files.\n");
     }

@@ -1,6 +1,11 @@
 package dev.ledgerline.client;
 
 import dev.ledgerline.api.TableInfo;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +30,22 @@ public record DataFile(
 
     public static DataFile of(String path, long size) {
         return new DataFile(path, size, 0, Map.of(), null, true, null);
+    }
+
+    /** The files that JSON Lines of actions add. */
+    public static List<DataFile> parse(InputStream actions) {
+        try {
+            List<DataFile> files = new ArrayList<>();
+            ActionReader lines = new ActionReader(actions);
+            for (ActionReader.Kind kind = lines.advance(); kind != ActionReader.Kind.NOTHING; kind = lines.advance()) {
+                if (kind == ActionReader.Kind.ADD) {
+                    files.add(lines.added());
+                }
+            }
+            return files;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public DataFile withModificationTime(long modificationTime) {

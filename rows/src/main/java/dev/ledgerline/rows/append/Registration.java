@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes Parquet files under a table's folder as entries of the table, from their footers or else their rows. */
 final class Registration {
-    /** Bounds the scratch space that copies from S3 take, and DuckDB's memory. */
-    private static final int BATCH_FILES = 5_000;
-
     private final Engine engine;
     private final String location;
     private final String prefix;
@@ -53,9 +50,8 @@ final class Registration {
         List<DataFile> files =
                 locations.parallelStream().map(this::locate).distinct().toList();
         List<DataFile> entries = new ArrayList<>();
-        for (int from = 0; from < files.size(); from += BATCH_FILES) {
-            List<LocalFile> batch =
-                    folder.fetch(files.subList(from, Math.min(files.size(), from + BATCH_FILES)), engine.scratch());
+        for (List<DataFile> some : TableFolder.batches(files)) {
+            List<LocalFile> batch = folder.fetch(some, engine.scratch());
             List<Footer> footers = Footer.read(table, LocalFile.paths(batch), LocalFile.locations(batch));
             for (ParquetGroup group : Footer.group(engine, footers, FileScan.REMEDY)) {
                 entries.addAll(describe(group, batch, footers));

@@ -10,6 +10,7 @@ import dev.ledgerline.rows.duck.Jobs;
 import dev.ledgerline.rows.duck.Scratch;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +22,8 @@ import java.util.function.Consumer;
  */
 public final class TableFolder {
     private static final int PARALLEL_TRANSFERS = 32;
+    private static final int BATCH_FILES = 10_000;
+    private static final long BATCH_BYTES = 1L << 30;
 
     /** Shared by all tables, so that a worker keeps its S3 connections from task to task. */
     private static final Map<String, Store> STORES = new ConcurrentHashMap<>();
@@ -50,6 +53,27 @@ public final class TableFolder {
 
     public Store store() {
         return store;
+    }
+
+    /** The length of the file in the store, or -1 if it is missing. */
+    public long storedSize(DataFile file) {
+        if (isRemote(file)) {
+            return storeAt(folderOf(file)).size(file.path());
+        }
+        Path path = Path.of(file.location(location));
+        return Files.isRegularFile(path) ? path.toFile().length() : -1;
+    }
+
+    /** Cuts a list of files into parts that are small enough to fetch at once. */
+    public static List<List<DataFile>> batches(List<DataFile> files) {
+        List<List<DataFile>> batches = new ArrayList<>();
+        for (int from = 0, to = 0; from < files.size(); from = to) {
+            for (long bytes = 0; to < files.size() && to - from < BATCH_FILES && bytes < BATCH_BYTES; to++) {
+                bytes += files.get(to).size();
+            }
+            batches.add(files.subList(from, to));
+        }
+        return batches;
     }
 
     /** Makes the files readable, in the same order. {@link #release} frees the space. */

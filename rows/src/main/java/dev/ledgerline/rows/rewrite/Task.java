@@ -33,9 +33,6 @@ import java.util.function.Consumer;
  * matches from their notes, and works out any that is missing by itself: no task ever waits for another.
  */
 public final class Task {
-    private static final int BATCH_FILES = 10_000;
-    private static final long BATCH_BYTES = 1L << 30;
-
     private final Engine engine;
     private final MergeClient merge;
     private final String tableId;
@@ -173,11 +170,8 @@ public final class Task {
             files = new ArrayList<>(plan.toList());
         }
         files.sort(FileScan.ARRIVAL);
-        for (int from = 0, to = 0; from < files.size(); from = to) {
-            for (long bytes = 0; to < files.size() && to - from < BATCH_FILES && bytes < BATCH_BYTES; to++) {
-                bytes += files.get(to).size();
-            }
-            List<LocalFile> batch = folder.fetch(files.subList(from, to), engine.scratch());
+        for (List<DataFile> some : TableFolder.batches(files)) {
+            List<LocalFile> batch = folder.fetch(some, engine.scratch());
             action.accept(batch);
             folder.release(batch);
         }

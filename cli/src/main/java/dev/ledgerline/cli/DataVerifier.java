@@ -1,0 +1,86 @@
+package dev.ledgerline.cli;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.Split;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.Plan;
+import dev.ledgerline.client.TableClient;
+import dev.ledgerline.command.Counts;
+import dev.ledgerline.command.DataFileCheck;
+import dev.ledgerline.core.action.ActionWriter;
+import dev.ledgerline.core.action.JsonBuffer;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.table.Table;
+import dev.ledgerline.core.table.View;
+import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Passes one version's files to a {@link DataFileCheck}, a few at a time, and keeps the first of its problems. */
+final class DataVerifier {
+    private static final int BATCH_FILES = 1_000;
+    private static final int LISTED_PROBLEMS = 100;
+
+    private final DataFileCheck check =
+            ServiceLoader.load(DataFileCheck.class).findFirst().orElseThrow();
+    private final TableInfo info;
+    private final List<String> problems = new ArrayList<>();
+    private long unlisted;
+
+    private DataVerifier(TableInfo info) {
+        this.info = info;
+    }
+
+    /** Each split is fetched whole, so that the coordinator never waits while files are read. */
+    static List<String> problemsOf(TableClient table, long version) {
+        DataVerifier verifier = new DataVerifier(table.describe(At.version(version)));
+        PlanRequest all = PlanRequest.ALL.at(At.version(version));
+        for (Split split : table.splits(all, BATCH_FILES).splits()) {
+            try (Plan plan = table.plan(all.withStats(true), version, split)) {
+                verifier.check(plan.toList());
+            }
+        }
+        return verifier.problems();
+    }
+
+    static List<String> problemsOf(Table table, long version) {
+        DataVerifier verifier = new DataVerifier(table.describe(At.version(version)));
+        View view = table.read(At.version(version));
+        ActionWriter writer = new ActionWriter(view.definition());
+        for (MaskedRun run : view.files()) {
+            for (long from = 0; from < run.run().rows(); from += BATCH_FILES) {
+                RoaringBitmap rows =
+                        RoaringBitmap.bitmapOfRange(from, Math.min(run.run().rows(), from + BATCH_FILES));
+                run.dead().removeFrom(rows);
+                JsonBuffer lines = new JsonBuffer(1 << 16);
+                writer.planAdds(run.run(), rows, true, lines);
+                verifier.check(DataFile.parse(new ByteArrayInputStream(lines.array(), 0, lines.size())));
+            }
+        }
+        return verifier.problems();
+    }
+
+    private void check(List<DataFile> files) {
+        for (String problem : check.problemsOf(info, files)) {
+            if (problems.size() < LISTED_PROBLEMS) {
+                problems.add(problem);
+            } else {
+                unlisted++;
+            }
+        }
+    }
+
+    private List<String> problems() {
+        return unlisted == 0
+                ? problems
+                : Stream.concat(
+                                problems.stream(),
+                                Stream.of("The data files have " + Counts.count(unlisted, "more problem") + "."))
+                        .toList();
+    }
+}

@@ -1,0 +1,15 @@
+package dev.ledgerline.command;
+
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.client.DataFile;
+import java.util.List;
+import java.util.ServiceLoader;
+
+/**
+ * Compares data files with their entries. The command line finds the implementation with {@link ServiceLoader}, so that
+ * it needs no Parquet reader of its own.
+ */
+public interface DataFileCheck {
+    /** Reads the files, which were planned with their statistics, and says what is wrong with each that has a fault. */
+    List<String> problemsOf(TableInfo table, List<DataFile> files);
+}

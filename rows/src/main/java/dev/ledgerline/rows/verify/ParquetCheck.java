@@ -1,0 +1,114 @@
+package dev.ledgerline.rows.verify;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.client.DataFile;
+import dev.ledgerline.command.DataFileCheck;
+import dev.ledgerline.rows.data.FileScan;
+import dev.ledgerline.rows.data.LocalFile;
+import dev.ledgerline.rows.data.RowStatistics;
+import dev.ledgerline.rows.data.TableFolder;
+import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.duck.Reshape;
+import dev.ledgerline.rows.duck.Types;
+import dev.ledgerline.rows.parquet.ParquetGroup;
+import dev.ledgerline.rows.parquet.StoredColumn;
+import dev.ledgerline.rows.parquet.StoredSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Finds data files that are missing, have another size, cannot be read, are mistyped, or have false statistics. */
+public final class ParquetCheck implements DataFileCheck {
+    private static final String RESTORE = " Put the file back from a backup, or remove it with 'ledgerline commit'.";
+
+    @Override
+    public List<String> problemsOf(TableInfo table, List<DataFile> files) {
+        TableFolder folder = new TableFolder(table.location());
+        List<String> problems = new ArrayList<>();
+        List<DataFile> present = new ArrayList<>();
+        List<Long> sizes = files.parallelStream().map(folder::storedSize).toList();
+        for (int i = 0; i < files.size(); i++) {
+            DataFile file = files.get(i);
+            String name = file.location(table.location());
+            if (sizes.get(i) < 0) {
+                problems.add(name + " is missing." + RESTORE);
+            } else if (sizes.get(i) != file.size()) {
+                problems.add(
+                        "%s has %,d bytes, but was committed with %,d. Commit it again if it is whole, or else put it back from a backup."
+                                .formatted(name, sizes.get(i), file.size()));
+            } else {
+                present.add(file);
+            }
+        }
+        for (List<DataFile> batch : TableFolder.batches(present)) {
+            try (Engine engine = Engine.open()) {
+                read(engine, table.definition(), folder.fetch(batch, engine.scratch()), problems);
+            }
+        }
+        return problems;
+    }
+
+    /** One unreadable file fails the query for all, so the files are halved until it is alone. */
+    private static void read(Engine engine, TableDefinition table, List<LocalFile> files, List<String> problems) {
+        try {
+            problems.addAll(problemsOf(engine, table, files));
+        } catch (LedgerlineException e) {
+            if (e.code() == ErrorCode.TOO_LARGE) {
+                throw e;
+            } else if (files.size() > 1) {
+                read(engine, table, files.subList(0, files.size() / 2), problems);
+                read(engine, table, files.subList(files.size() / 2, files.size()), problems);
+            } else {
+                String name = files.get(0).location();
+                problems.add(
+                        e.detail().startsWith(name)
+                                ? e.detail()
+                                : name + " cannot be read (" + e.detail() + ")." + RESTORE);
+            }
+        }
+    }
+
+    private static List<String> problemsOf(Engine engine, TableDefinition table, List<LocalFile> files) {
+        List<String> problems = new ArrayList<>();
+        List<ParquetGroup> wellTyped = new ArrayList<>();
+        for (ParquetGroup group : new FileScan(engine, table, files).groups()) {
+            Optional<String> mistyped = mistypedColumn(table, group.schema());
+            if (mistyped.isPresent()) {
+                group.files()
+                        .forEach(file -> problems.add(file.name() + ": " + mistyped.get() + ". " + FileScan.REMEDY));
+            } else {
+                wellTyped.add(group);
+            }
+        }
+        if (!wellTyped.isEmpty()) {
+            RowStatistics measured = new RowStatistics(engine, table, new FileScan(engine, table, files, wellTyped));
+            List<Integer> numbers = wellTyped.stream()
+                    .flatMap(group -> group.positions().stream())
+                    .toList();
+            problems.addAll(new StatisticsCheck(measured).falsehoods(engine, files, numbers));
+        }
+        return problems;
+    }
+
+    /** A query would convert the values that fit, but other engines do not. */
+    private static Optional<String> mistypedColumn(TableDefinition table, StoredSchema schema) {
+        return table.schema().stream()
+                .filter(column -> !table.partitionBy().contains(column.name()))
+                .flatMap(column -> schema.column(column.physicalName()).stream()
+                        .filter(stored -> !stored.isVoid())
+                        .flatMap(stored -> differences(stored, column)))
+                .findFirst();
+    }
+
+    private static Stream<String> differences(StoredColumn stored, Field column) {
+        return Stream.concat(
+                stored.nonstandardType().stream().map(type -> "the column '%s' holds a %s, but the table's is a %s"
+                        .formatted(column.name(), type, column.type())),
+                Reshape.differences(stored.type(), Types.physical(column.type()), column.name()).stream());
+    }
+}

@@ -1,0 +1,103 @@
+package dev.ledgerline.rows.verify;
+
+import static dev.ledgerline.rows.Schemas.table;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.client.TableClient;
+import dev.ledgerline.rows.TestCluster;
+import dev.ledgerline.rows.append.AppendOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ParquetCheckTest {
+    private static final String ROWS = """
+            SELECT unnest([9007199254740993, NULL]) AS id, 0.1::FLOAT AS kg, 'NaN'::DOUBLE AS cm, repeat('é', 40) AS note,
+                12345678901234567.89::DECIMAL(20,2) AS price, TIMESTAMPTZ '2026-12-01 08:00:00.001999' AS seen""";
+
+    @AutoClose
+    private TestCluster cluster;
+
+    @BeforeEach
+    void start(@TempDir Path folder) {
+        cluster = new TestCluster(folder);
+        cluster.client.create(
+                "t", table("id long; kg float; cm double; note string; price decimal(20,2); seen timestamp"));
+    }
+
+    @Test
+    void exactAndCutShortStatisticsAreTrue() {
+        cluster.rows.register("t", List.of(cluster.putParquet("t", "exact", ROWS)), AppendOptions.DEFAULTS);
+        commit("none", ROWS, null);
+        commit(
+                "cut",
+                ROWS,
+                "{'maxValues':{'cm':'NaN','seen':'2026-12-01T08:00:00.001Z','note':'" + "é".repeat(32) + "'}}");
+
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void eachFalseStatisticIsFound() {
+        Map<String, String> claims = Map.of(
+                "{'numRecords':3}", "the number of rows was committed as 3, but its rows give 2",
+                "{'nullCount':{'id':0}}", "the null count of 'id'",
+                "{'maxValues':{'id':9007199254740992}}", "the maximum of 'id'",
+                "{'minValues':{'kg':0.11}}", "the minimum of 'kg'",
+                "{'maxValues':{'cm':1e300}}", "the maximum of 'cm'",
+                "{'maxValues':{'note':'éé'}}", "the maximum of 'note'",
+                "{'minValues':{'price':12345678901234567.90}}", "the minimum of 'price'",
+                "{'maxValues':{'seen':'2026-12-01T08:00:00.001998Z'}}", "the maximum of 'seen'");
+        claims.forEach((statistics, problem) -> commit("file" + problem.hashCode(), ROWS, statistics));
+
+        List<String> problems = problems();
+
+        assertThat(problems).hasSameSizeAs(claims.values());
+        claims.values().forEach(problem -> assertThat(problems)
+                .anyMatch(found -> found.contains(problem.hashCode() + ": " + problem)));
+    }
+
+    @Test
+    void everyFaultyFileAmongSoundOnesIsNamed() throws IOException {
+        Path folder = Path.of(cluster.store("t").location());
+        List.of("sound", "missing", "longer", "junk", "damaged").forEach(name -> commit(name, ROWS, null));
+        commit("mistyped", "SELECT 1::DOUBLE AS id", null);
+        Files.delete(folder.resolve("missing"));
+        Files.write(folder.resolve("longer"), new byte[1], StandardOpenOption.APPEND);
+        byte[] bytes = Files.readAllBytes(folder.resolve("sound"));
+        Files.write(folder.resolve("junk"), new byte[bytes.length]);
+        Arrays.fill(bytes, 4, 24, (byte) -1);
+        Files.write(folder.resolve("damaged"), bytes);
+
+        assertThat(problems().stream().sorted())
+                .satisfiesExactly(
+                        problem -> assertThat(problem).contains("/damaged cannot be read"),
+                        problem -> assertThat(problem).contains("/junk cannot be read as Parquet"),
+                        problem -> assertThat(problem).contains("/longer has"),
+                        problem -> assertThat(problem).contains("/missing is missing"),
+                        problem -> assertThat(problem).contains("/mistyped: the column 'id' is a double"));
+    }
+
+    private void commit(String path, String select, @Nullable String statistics) {
+        cluster.putParquet("t", path, select);
+        cluster.commit("t", path, statistics == null ? null : statistics.replace('\'', '"'));
+    }
+
+    private List<String> problems() {
+        TableClient table = cluster.client.table("t");
+        return new ParquetCheck()
+                .problemsOf(
+                        table.describe(),
+                        table.plan(PlanRequest.ALL.withStats(true)).toList());
+    }
+}
