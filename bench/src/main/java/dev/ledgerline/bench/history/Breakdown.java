@@ -32,8 +32,7 @@ public final class Breakdown {
     static void print(Map<RequestClass, List<Observation>> classes, int percent, PrintWriter out) {
         Map<RequestClass, List<Observation>> slowest = new LinkedHashMap<>();
         classes.forEach((type, requests) -> {
-            // A task is several requests and the worker's own work.
-            if (!type.isProbe() && type != RequestClass.MERGE_TASK) {
+            if (!type.isProbe()) {
                 slowest.put(type, slowest(requests, percent));
             }
         });

@@ -7,17 +7,17 @@ import dev.ledgerline.core.platform.Phase;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** What the client tells of one request's attempts, which it does on the caller's thread. */
 final class Attempts {
     private static final ThreadLocal<Attempts> CURRENT = ThreadLocal.withInitial(Attempts::new);
 
     private final long startNanos = System.nanoTime();
+    private final Map<String, Long> serverMicros = new LinkedHashMap<>();
     private int setbacks;
+    private int replies;
     private long sentNanos;
     private long repliedNanos;
-    private @Nullable ServerTiming timing;
 
     private Attempts() {}
 
@@ -36,13 +36,15 @@ final class Attempts {
         return setbacks;
     }
 
-    /** The parts of the wait that have a known cause. The sending of a reply is timed here, at its receiver. */
+    /**
+     * The parts of the wait that have a known cause. The sending of a reply is timed here, at its receiver. A merge's
+     * task has several replies with its worker's work in between, so only the coordinator's phases are known for it.
+     */
     Map<String, Long> phaseMicros(long dueNanos, long lastBytesNanos) {
-        Map<String, Long> micros = new LinkedHashMap<>();
+        Map<String, Long> micros = new LinkedHashMap<>(serverMicros);
         micros.put(Breakdown.LATE, (startNanos - dueNanos) / 1_000);
-        if (timing != null) {
+        if (replies == 1) {
             micros.put(Breakdown.RETRY, (sentNanos - startNanos) / 1_000);
-            micros.putAll(timing.micros());
             micros.put(Phase.SEND.label(), (lastBytesNanos - repliedNanos) / 1_000);
         }
         return micros;
@@ -54,8 +56,9 @@ final class Attempts {
     }
 
     private void replied(Duration wait, ServerTiming timing) {
-        this.repliedNanos = System.nanoTime();
-        this.sentNanos = repliedNanos - wait.toNanos();
-        this.timing = timing;
+        replies++;
+        repliedNanos = System.nanoTime();
+        sentNanos = repliedNanos - wait.toNanos();
+        timing.micros().forEach((phase, micros) -> serverMicros.merge(phase, micros, Long::sum));
     }
 }
