@@ -32,6 +32,9 @@ final class MergeWorker {
     private static final int FILES_PER_PIECE = 32;
     private static final int REHEARSED_FILES = 5_000;
 
+    /** A task keeps its turn while its runs are sent, which on a distant store is most of its time. */
+    private static final int TASKS_PER_CORE_ON_S3 = 4;
+
     private final Session session;
     private final FileNames names;
     private final @Nullable Runs runs;
@@ -46,7 +49,9 @@ final class MergeWorker {
         this.runs = runs;
         // Real workers have machines of their own. Here they must leave cores for any threads that time requests.
         int all = Runtime.getRuntime().availableProcessors();
-        this.cores = new Semaphore(session.settings().duration().isZero() ? all : Math.max(1, all * 2 / 3));
+        int usable = session.settings().duration().isZero() ? all : Math.max(1, all * 2 / 3);
+        boolean waitsForStore = runs != null && session.location().contains("://");
+        this.cores = new Semaphore(usable * (waitsForStore ? TASKS_PER_CORE_ON_S3 : 1));
     }
 
     /** Writes a result to the local disk and calls the store, so that the first task meets no cold code. */
