@@ -28,10 +28,7 @@ final class TextFlags {
     @Option(names = "--zero-padded", description = "Read 007 and +7 as the number 7, not as codes.")
     private boolean zeroPadded;
 
-    @Option(
-            names = "--null",
-            paramLabel = "TEXT",
-            description = "A CSV field that stands for a missing value, such as NA.")
+    @Option(names = "--null", paramLabel = "TEXT", description = "A word that stands for a missing value, such as NA.")
     private @Nullable String nullText;
 
     TextOptions options() {

@@ -35,7 +35,7 @@ interface Cells {
         }
     }
 
-    /** The number by which {@link #value} names this column. */
+    /** The number, zero or more, by which {@link #value} names this column. */
     int column(String name);
 
     void value(int column, Object value);

@@ -62,12 +62,14 @@ final class JsonFile extends TextFile {
         return ',';
     }
 
-    private static void readRow(JsonParser parser, Cells cells) throws IOException {
+    private void readRow(JsonParser parser, Cells cells) throws IOException {
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             int column = cells.column(name);
             parser.nextToken();
             Object value = value(parser);
-            cells.value(column, value == null ? Cells.Blank.NULL : value);
+            boolean isNullWord =
+                    value instanceof Cells.Quoted word && word.text().equals(options.nullText());
+            cells.value(column, value == null || isNullWord ? Cells.Blank.NULL : value);
         }
         cells.endRow();
     }

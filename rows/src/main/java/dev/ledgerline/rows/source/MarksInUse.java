@@ -1,43 +1,59 @@
 package dev.ledgerline.rows.source;
 
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.rows.duck.Types;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.Set;
-import java.util.function.Predicate;
 
-/** Finds the decimal marks that a file uses beyond doubt. They can get a number refused, but never change its value. */
+/** The decimal marks that a file uses beyond doubt. They can get a number refused, but never change its value. */
 final class MarksInUse implements Cells {
-    private static final int NUMBERS = 0;
-    private static final int OTHER = 1;
+    private static final int NO_NUMBERS = Integer.MAX_VALUE;
 
-    private final Predicate<String> holdsNumbers;
+    private final TableDefinition table;
     private final Set<DecimalMark> marks = EnumSet.noneOf(DecimalMark.class);
+    private final BitSet withComma = new BitSet();
 
-    private MarksInUse(Predicate<String> holdsNumbers) {
-        this.holdsNumbers = holdsNumbers;
+    private MarksInUse(TableDefinition table) {
+        this.table = table;
     }
 
-    /** The point may be assumed, except in files with semicolons, which spreadsheets write where the comma is taken. */
-    static Set<DecimalMark> of(TextFile file, Predicate<String> holdsNumbers) {
-        MarksInUse found = new MarksInUse(holdsNumbers);
+    /** The point is assumed, except in files with semicolons, which spreadsheets write where the comma is taken. */
+    static MarksInUse of(TextFile file, TableDefinition table) {
+        MarksInUse found = new MarksInUse(table);
         if (file.separator() != ',' && !file.options.decimalComma() && !file.options.decimalPoint()) {
             file.read(found);
         }
-        return found.marks.isEmpty() && file.separator() != ';' ? Set.of(DecimalMark.POINT) : found.marks;
+        if (found.marks.isEmpty() && file.separator() != ';') {
+            found.marks.add(DecimalMark.POINT);
+        }
+        return found;
+    }
+
+    /** A decimal comma casts doubt on the points of every column, but vouches only for the commas of its own. */
+    Set<DecimalMark> in(int column) {
+        return withComma.isEmpty() || withComma.get(column) ? marks : Set.of();
     }
 
     @Override
     public int column(String name) {
-        return holdsNumbers.test(name) ? NUMBERS : OTHER;
+        return Source.find(table, name)
+                .filter(column -> Types.isNumber(column.type()))
+                .map(table.schema()::indexOf)
+                .orElse(NO_NUMBERS);
     }
 
     @Override
     public void value(int column, Object value) {
-        if (column == NUMBERS) {
-            for (DecimalMark mark : DecimalMark.values()) {
-                if (!marks.contains(mark) && mark.isShownBy(value.toString().strip())) {
-                    marks.add(mark);
-                }
-            }
+        if (column == NO_NUMBERS) {
+            return;
+        }
+        String text = value.toString().strip();
+        if (!marks.contains(DecimalMark.POINT) && DecimalMark.POINT.isShownBy(text)) {
+            marks.add(DecimalMark.POINT);
+        } else if (!withComma.get(column) && DecimalMark.COMMA.isShownBy(text)) {
+            marks.add(DecimalMark.COMMA);
+            withComma.set(column);
         }
     }
 

@@ -77,7 +77,7 @@ final class NumberText {
     /**
      * The value of a CSV field or a JSON string, as {@link #typed} gives it.
      *
-     * @param inUse the file's {@link MarksInUse}
+     * @param inUse the column's {@link MarksInUse}
      */
     Object parse(String text, DataType type, Set<DecimalMark> inUse) {
         DecimalMark mark = markOf(text);
@@ -98,11 +98,10 @@ final class NumberText {
         if (declared == null) {
             requireClearMark(text, mark, isWhole, inUse);
         }
-        Object value = typed(text, plain, type);
         if (!Types.isFloating(type) && leavesDigitsOut(plain)) {
             throw BadValue.of(text, SHORTENED + TEXT_HINT);
         }
-        return value;
+        return typed(text, plain, type);
     }
 
     private static void requireClearMark(String text, DecimalMark mark, boolean isWhole, Set<DecimalMark> inUse) {
@@ -118,10 +117,15 @@ final class NumberText {
         }
     }
 
-    private static boolean leavesDigitsOut(String plain) {
-        return (plain.indexOf('E') >= 0 || plain.indexOf('e') >= 0)
-                && new BigDecimal(plain).scale() < 0
-                && !ROUND_NUMBER.matcher(plain).matches();
+    /** Whether an exponent stands for digits that the text does not give. */
+    static boolean leavesDigitsOut(String plain) {
+        try {
+            return (plain.indexOf('E') >= 0 || plain.indexOf('e') >= 0)
+                    && new BigDecimal(plain).scale() < 0
+                    && !ROUND_NUMBER.matcher(plain).matches();
+        } catch (NumberFormatException exponentTooLong) {
+            return true;
+        }
     }
 
     /** A number in Java's spelling as the boxed primitive or {@link BigDecimal} that suits {@code type}. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param encoding null for Unicode, in the form that a byte order mark names
  * @param dateFormat a {@link java.time.format.DateTimeFormatter} pattern for dates that do not start with the year
  * @param decimalComma whether {@code 1,234} is a little over one, and {@code 1.234} over a thousand
- * @param nullText a word that stands for a missing value in CSV, such as {@code NULL}
+ * @param nullText a word that stands for a missing value, such as {@code NULL}
  * @param decimalPoint whether {@code 1.234} is a little over one, and {@code 1,234} over a thousand
  * @param zeroPadded whether {@code 007} and {@code +7} are the number 7, and not codes
  */

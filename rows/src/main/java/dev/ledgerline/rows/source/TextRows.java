@@ -3,7 +3,6 @@ package dev.ledgerline.rows.source;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.rows.duck.Types;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.time.LocalDate;
@@ -12,6 +11,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.duckdb.DuckDBAppender;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class TextRows {
     private final TextFile file;
     private final List<Field> schema;
-    private final TextValues values;
+    private final List<TextValues> values;
     private final @Nullable List<Field> keys;
     private final BitSet textPartitions = new BitSet();
 
@@ -40,9 +40,12 @@ final class TextRows {
         table.partitionColumns().stream()
                 .filter(column -> column.type() == Primitive.STRING || column.type() == Primitive.BINARY)
                 .forEach(column -> textPartitions.set(schema.indexOf(column)));
-        values = new TextValues(file.options, MarksInUse.of(file, name -> Source.find(table, name)
-                .filter(column -> Types.isNumber(column.type()))
-                .isPresent()));
+        NumberText numbers = new NumberText(file.options);
+        TimeText times = new TimeText(file.options.dateFormat());
+        MarksInUse marks = MarksInUse.of(file, table);
+        values = IntStream.range(0, schema.size())
+                .mapToObj(column -> new TextValues(numbers, times, marks.in(column)))
+                .toList();
     }
 
     /** Appends each row's number, its values and, for a merge, its {@link GivenFields}. */
@@ -78,7 +81,7 @@ final class TextRows {
             }
             return null;
         }
-        Object value = cell == null ? null : values.convert(cell, column.type());
+        Object value = cell == null ? null : values.get(position).convert(cell, column.type());
         if (value == null && !column.nullable()) {
             throw new BadValue("the value may not be null.");
         }

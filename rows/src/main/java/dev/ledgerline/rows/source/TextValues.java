@@ -21,7 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the values of a text file (see {@link Cells}) into values of a column's type, or refuses them. */
+/** Turns one column's values in a text file (see {@link Cells}) into values of its type, or refuses them. */
 final class TextValues {
     static final String NULL_HINT = " If it stands for a missing value, name it with --null.";
 
@@ -31,9 +31,9 @@ final class TextValues {
     private final Set<DecimalMark> marksInUse;
     private final TimeText times;
 
-    TextValues(TextOptions options, Set<DecimalMark> marksInUse) {
-        numbers = new NumberText(options);
-        times = new TimeText(options.dateFormat());
+    TextValues(NumberText numbers, TimeText times, Set<DecimalMark> marksInUse) {
+        this.numbers = numbers;
+        this.times = times;
         this.marksInUse = marksInUse;
     }
 

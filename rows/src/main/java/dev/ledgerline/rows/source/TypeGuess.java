@@ -135,7 +135,7 @@ final class TypeGuess {
             seeCode();
         } else if (number != null) {
             hasPlus |= numbers.hasPlus(number);
-            if (shortened == null && number.contains("E+")) {
+            if (shortened == null && number.contains("E+") && NumberText.leavesDigitsOut(number)) {
                 shortened = refusal.apply(BadValue.of(text, NumberText.SHORTENED));
             }
             seeNumber(number);

@@ -36,8 +36,8 @@ class CellMeaningTest {
             a double; b double | a,b~1.250,"1,234.5"          |        | (1.25, 1234.5)
             a double; b double | a→b~1.250→1                  |        | (1.25, 1.0)
             a double; b double | a;b~1.250;12.5               |        | (1.25, 12.5)
-            a double; b double | a;b~1,250;12,5               |        | (1.25, 12.5)
-            a double; b long   | a;b~1.234,5;1.234.567        |        | (1234.5, 1234567)
+            a double; b long   | a;b~1.234,5;1 234 567        |        | (1234.5, 1234567)
+            a double; b string | {"a":"NA","b":"NA"}          | null   | (NULL, NULL)
             a double; b double | a;b~12,5;53.5511             |        | (12.5, 53.5511)
             a double; b long   | a;b~1.250;1.000              | comma  | (1250.0, 1000)
             a double; b long   | a;b~1.250;1,000              | point  | (1.25, 1000)
@@ -65,7 +65,7 @@ class CellMeaningTest {
             a double; b double | a;b~12,5;53.551        |       | '53.551' is 53.551 with --decimal-point and 53551 with
             a double; b double | a→b~1.250→1~12,5→2     |       | line 2: in the column 'a', '1.250' is
             a double; b double | a;b~1.250;1            |       | --decimal-point
-            a double; b string | a;b~1,250;12,5         |       | --decimal-comma
+            a double; b double | a;b~1,250;12,5         |       | --decimal-comma
             a double; b double | a;b~1,250;12.5         |       | --decimal-point
             a long             | a~1.000                |       | --decimal-comma
             a double           | a~"1,2"                |       | only with --decimal-comma
@@ -76,6 +76,11 @@ class CellMeaningTest {
         assertThatThrownBy(() -> read(columns, text, option))
                 .isInstanceOf(LedgerlineException.class)
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void aClearDecimalCommaLetsTheOthersOfItsColumnPass() throws IOException {
+        assertThat(read("a double; b long", "a;b~1,250;1~12,5;2", null)).containsExactly("(1.25, 1)", "(12.5, 2)");
     }
 
     @ParameterizedTest
@@ -89,6 +94,7 @@ class CellMeaningTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             a,b~12E3,1e3~12,7                | a string; b double
             a,b~+47,+1.5~49,-2               | a string; b double
+            a,b~1E+00,1E+99999999999~2,3     | a double; b string
             a;b~1,5;1.5E+11~2;0.5            | a double; b double
             {"a":12E3,"b":null}~{"b":true}   | a double; b boolean
             """)
@@ -134,6 +140,7 @@ class CellMeaningTest {
                 : switch (option) {
                     case "comma" -> new TextOptions(null, null, true, null);
                     case "point" -> new TextOptions(null, null, false, null, true, false);
+                    case "null" -> new TextOptions(null, null, false, "NA");
                     case "padded" -> new TextOptions(null, null, false, null, false, true);
                     default -> new TextOptions(null, option, false, null);
                 };

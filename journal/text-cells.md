@@ -1,0 +1,54 @@
+# What a cell of a text file means
+
+## The problem
+
+Each value passed a strict conversion, yet values still changed on their way in, because the conversion took its bearings from the rest of the file.
+
+| input | was stored as | because |
+| --- | --- | --- |
+| `1;12,5;53.551` | 53551 | one decimal comma switched the whole file to the other convention |
+| `01067` after a batch with `80331` | 1067 | only the choice of a new table's types knew about codes |
+| JSON `3.125` with `--decimal-comma` | 3125 | JSON's numbers and CSV's fields reached the converter as the same Java type |
+| `1.23457E+11` in a `long` | 123457000000 | it is a whole number, though not the one that the spreadsheet once held |
+| a header without rows | text columns | `string` was the answer when there was no evidence |
+| `{"id":2,"kg":7}` in a merge | null in every column that another line named | the columns were a property of the file |
+
+Our earlier test of 128 ways to save a file missed all of them. It changed one file at a time, and these need two batches, or two conventions in one file.
+
+## The rule
+
+The cell's text, its column's type and the options give the value. The rest of the file can get a cell refused, and can do nothing else. The hard case is `1.250`:
+
+| option | result |
+| --- | --- |
+| Always 1.25 | The least code. A German export with `1.250` and `12,5`, which was read correctly, would be silently wrong |
+| Always refused without an option | Refuses every comma-separated file with three decimals, and so most files of coordinates or weights |
+| Refused in every file with semicolons, as is `1,250` | Needs no look at other cells. Refuses a file whose `12.5` leaves no real doubt, and misses tab-separated German files |
+| A lone mark is always the decimal one, and the cell is refused unless the file bears that out | Chosen |
+
+The price is that a small batch can be refused where a larger one passed. `--decimal-point` was added so that either convention can be named once and for all.
+The look at the whole file remains, for files that are not comma-separated. We expected the code to shrink. It did not: the refusals cost more lines than the old guess did.
+
+The first version let a decimal comma in any column vouch for `1,250`. Saving a German sample with thousands commas in another column then gave 1.25 pieces. Now a comma vouches only for its own column.
+A point still vouches for the whole file, since it only confirms what a comma-separated file would have given.
+
+## Codes and exponents
+
+What a new table keeps as text, a column of numbers now refuses. Zero-padded numbers do exist, and a column's type cannot be changed, so `--zero-padded` reads them.
+
+An exponent is refused in an exact column if it stands for digits that are not written. `1.2345678E7` passes, and `1E+11` does not, since a spreadsheet writes that for 100000000123 as well.
+R writes 100000 as `1e+05`, so one digit with a small `e` passes. JSON numbers are exempt, because Java writes ten million as `1.0E7` and no spreadsheet is involved.
+
+## Columns without values
+
+Leaving such a column out would refuse the next file for an unknown column. A type that is settled by the first value would need a change of schema that the log and every engine lack.
+So the table is not created, and the refusal spells out the `--type` options. All text files of the command count as evidence.
+
+## Fields that a merge's row leaves out
+
+One merge for each set of fields would not be one commit. A list of names in each row would cost a search for each field, so each staged row has a mask with one character for each column and struct field.
+Structs are patched field by field. Arrays and maps are replaced whole: in a map, null is a value, so a patch would have no way to remove a key.
+
+## What remains
+
+A new table cannot know that `80331` is a postcode, that `46357` is a spreadsheet's date or that `12.5 kg` was meant as a number. The first two become `long` and the last `string`, each unchanged, and the command prints the types.
