@@ -35,6 +35,7 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
         CommitResult result;
         try {
             result = table.client()
+                    .withId(table.id())
                     .commitForResult(
                             Actions.handle(change.toBytes()),
                             effect.stateIn(options.withAuthor(author), table.version()));
