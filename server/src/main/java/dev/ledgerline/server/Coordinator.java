@@ -44,7 +44,7 @@ public final class Coordinator implements AutoCloseable {
     private final HttpListener listener;
     private final Ledger ledger;
     private final Maintenance maintenance;
-    private final VersionWatch watch = new VersionWatch();
+    private final VersionWatch watch;
     private final Deque<AutoCloseable> parts;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
@@ -76,6 +76,8 @@ public final class Coordinator implements AutoCloseable {
         Resources resources = own(Resources.open(coreBytes, config.localDir(), config.spillCapBytes()));
         Store store = Stores.openChecked(config.store(), resources);
         ledger = own(new Ledger(store, resources, own(new HttpPeers(url, tokens, tls, admission.threads()))));
+
+        watch = new VersionWatch(ledger, admission.reads());
 
         Vitals vitals = new Vitals(resources, admission, listener::connections);
         Monitor monitor = new Monitor(requests, vitals, ledger, url, store.location());

@@ -5,6 +5,7 @@ import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.StateSize;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
@@ -84,7 +85,9 @@ public final class History {
     }
 
     private static long bytesOf(TableState state) {
-        return state.layout().tailBytes() + 4096L * state.files().runs().size();
+        return state.layout().tailBytes()
+                + 4096L * state.files().runs().size()
+                + (state.identity() == null ? 0 : StateSize.of(state.definition()));
     }
 
     /** Like {@link #at}, but always from the store's roots as they are now. */

@@ -60,6 +60,13 @@ final class CacheFiles {
         before.stream().filter(owner -> !owners.contains(owner)).forEach(owner -> countHold(owner, -1));
     }
 
+    void release(String prefix) {
+        ownersByHolder.keySet().stream()
+                .filter(holder -> holder.startsWith(prefix))
+                .toList()
+                .forEach(holder -> hold(holder, Set.of()));
+    }
+
     boolean isHeld(String owner) {
         return holds.containsKey(owner);
     }

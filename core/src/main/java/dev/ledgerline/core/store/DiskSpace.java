@@ -100,6 +100,10 @@ final class DiskSpace {
         cacheFiles.hold(holder, owners);
     }
 
+    synchronized void release(String prefix) {
+        cacheFiles.release(prefix);
+    }
+
     synchronized boolean isHeld(String owner) {
         return cacheFiles.isHeld(owner);
     }

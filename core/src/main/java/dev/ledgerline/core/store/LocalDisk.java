@@ -112,6 +112,11 @@ public final class LocalDisk implements AutoCloseable {
         space.hold(holder, owners);
     }
 
+    /** Ends the holds of all holders whose names start with {@code prefix}. */
+    public void release(String prefix) {
+        space.release(prefix);
+    }
+
     public boolean isHeld(String owner) {
         return space.isHeld(owner);
     }

@@ -5,14 +5,11 @@ import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.commit.KeySearch;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.Feed;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
-import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.upkeep.Compactor;
@@ -22,13 +19,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,10 +37,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Ledger implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
-    private static final Pattern TABLE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final long MAX_TAIL_BYTES = 8 << 20;
     private static final Duration STORE_SILENCE = Duration.ofSeconds(1);
-    private static final Duration DISCOVER_EVERY = Duration.ofSeconds(5);
     private static final Duration RESTORE_BALLAST_EVERY = Duration.ofMinutes(1);
 
     /** Up to ten times as long if there are many tables. */
@@ -53,20 +46,20 @@ public final class Ledger implements AutoCloseable {
 
     private final Store root;
     private final Resources resources;
-    private final Peers peers;
     private final Planner planner;
-    private final Map<String, OpenTable> tables = new ConcurrentSkipListMap<>();
+    private final OpenTables tables;
+    private final TableFinder finder;
     private final AtomicInteger leaseTurn = new AtomicInteger();
-    private volatile long nextDiscoveryNanos;
     private volatile long nextBallastNanos;
 
     public Ledger(Store root, Resources resources, Peers peers) {
         this.root = root;
         this.resources = resources;
-        this.peers = peers;
         this.planner = new Planner(resources);
-        this.nextDiscoveryNanos = resources.platform().nanoTime();
-        this.nextBallastNanos = nextDiscoveryNanos;
+        this.tables = new OpenTables(
+                resources, name -> new OpenTable(root, name, resources, planner, peers, this::maxTailBytes));
+        this.finder = new TableFinder(root, resources, tables);
+        this.nextBallastNanos = resources.platform().nanoTime();
     }
 
     /**
@@ -87,7 +80,7 @@ public final class Ledger implements AutoCloseable {
 
     /** A repeat with the same key and definition gives the table that the first made, even if that has been dropped. */
     public Table create(String name, TableDefinition definition, @Nullable String key) {
-        OpenTable table = opened(requireName(name));
+        OpenTable table = tables.use(requireName(name));
         Platform platform = resources.platform();
         String hash = KeySearch.hashOrMint(
                 "create " + new String(Json.toBytes(definition), StandardCharsets.UTF_8), key, platform);
@@ -109,31 +102,37 @@ public final class Ledger implements AutoCloseable {
 
     /** The table of this name and {@linkplain Table#id id}, or of any id if that is null. */
     public Table table(String name, @Nullable String id) {
-        if (!tables.containsKey(requireName(name)) && !hasLog(name)) {
+        if (tables.peek(requireName(name)) == null && !finder.hasLog(name)) {
             throw LedgerlineException.notFound("There is no table named " + name + ".");
         }
-        return new Table(opened(name), id);
+        return new Table(tables.use(name), id);
     }
 
     /** The names of the tables, in order. */
     public List<String> tables() {
-        return namesInStore().filter(this::exists).toList();
+        return finder.names();
+    }
+
+    /** The newest version of the table with this name and id, unless it has been dropped. Keeps no table in memory. */
+    public OptionalLong newestVersion(String name, String id) {
+        TableFinder.Summary summary = finder.summarize(requireName(name));
+        return id.equals(summary.id()) ? OptionalLong.of(summary.version()) : OptionalLong.empty();
     }
 
     /** Carries out what another coordinator passed on through {@link Peers#call}. */
     public byte[] receive(String table, byte[] request) {
-        return opened(requireName(table)).router().receive(request);
+        return tables.use(requireName(table)).router().receive(request);
     }
 
     /** Answers {@link Peers#slotsAfter}. */
     public byte[] slotsAfter(String table, Feed.Question question) {
-        OpenTable open = tables.get(table);
+        OpenTable open = tables.peek(table);
         return open == null ? new byte[0] : open.feed().answer(question);
     }
 
     /** A task for a worker. Tables take turns. */
     public Optional<Lease> lease() {
-        List<OpenTable> open = new ArrayList<>(tables.values());
+        List<OpenTable> open = new ArrayList<>(tables.all());
         Collections.rotate(open, leaseTurn.incrementAndGet());
         Duration pause = LEASE_PAUSE.multipliedBy(Math.min(10, 1 + open.size() / 10));
         return open.stream()
@@ -142,9 +141,9 @@ public final class Ledger implements AutoCloseable {
                 .findFirst();
     }
 
-    /** What this process last knew of each table. Reads nothing. */
+    /** What this process last knew of each open table. Reads nothing. */
     public List<TableStatus> status() {
-        return tables.values().stream()
+        return tables.all().stream()
                 .filter(table -> table.log().head().peek().exists())
                 .map(table -> table.chores().status())
                 .toList();
@@ -152,13 +151,13 @@ public final class Ledger implements AutoCloseable {
 
     /** False while the store does not answer this process, so that clients should ask another. Reads nothing. */
     public boolean canRead() {
-        return tables.values().stream().noneMatch(table -> table.log().log().hasBeenSilentFor(STORE_SILENCE));
+        return tables.all().stream().noneMatch(table -> table.log().log().hasBeenSilentFor(STORE_SILENCE));
     }
 
     /** False while the store does not take this process's writes, so that a peer should take over. Reads nothing. */
     public boolean canSequence() {
         return canRead()
-                && tables.values().stream()
+                && tables.all().stream()
                         .noneMatch(table -> table.log().sequencer().hasBeenStuckFor(STORE_SILENCE));
     }
 
@@ -189,7 +188,7 @@ public final class Ledger implements AutoCloseable {
 
     /** Hands each table over, so that the next write elsewhere need not wait. Reads go on working. */
     public void resign() {
-        for (OpenTable table : tables.values()) {
+        for (OpenTable table : tables.all()) {
             try {
                 table.log().sequencer().resign();
             } catch (LedgerlineException e) {
@@ -202,6 +201,7 @@ public final class Ledger implements AutoCloseable {
     public void close() {
         resign();
         planner.close();
+        tables.close();
     }
 
     boolean compactDue(Compactor.Lane lane) {
@@ -212,8 +212,12 @@ public final class Ledger implements AutoCloseable {
         return resources.platform();
     }
 
+    int openCount() {
+        return tables.count();
+    }
+
     Collection<OpenTable> openTables() {
-        return tables.values();
+        return tables.all();
     }
 
     boolean warm(Compactor.Lane lane) {
@@ -221,29 +225,27 @@ public final class Ledger implements AutoCloseable {
     }
 
     void follow() {
-        tables.values().forEach(table -> table.chores().follow());
+        tables.all().forEach(table -> table.chores().follow());
     }
 
     void watch() {
-        tables.values().forEach(table -> table.chores().watch());
+        tables.all().forEach(table -> table.chores().watch());
     }
 
     void tend() {
-        tables.values().forEach(table -> table.chores().tend());
+        tables.all().forEach(table -> table.chores().tend());
         discover();
     }
 
-    /** Opens the tables that others have created, if it is time to look. */
+    /** Closes the tables that no longer fit, or opens those that others have created. */
     void discover() {
-        if (resources.platform().nanoTime() - nextDiscoveryNanos >= 0) {
-            nextDiscoveryNanos = resources.platform().nanoTime() + DISCOVER_EVERY.toNanos();
-            namesInStore().forEach(this::opened);
-        }
+        tables.fit();
+        finder.discover();
     }
 
     /** Keeps room in the store for vacuum's claim of the largest run of removal records. */
     void restoreBallast() {
-        List<TableState> led = tables.values().stream()
+        List<TableState> led = tables.all().stream()
                 .map(table -> table.log().head())
                 .flatMap(head -> Stream.of(head.peek()).filter(head::leads))
                 .toList();
@@ -261,11 +263,11 @@ public final class Ledger implements AutoCloseable {
     }
 
     void clean() {
-        tables.values().forEach(table -> table.chores().clean());
+        tables.all().forEach(table -> table.chores().clean());
     }
 
     static String requireName(String name) {
-        if (!TABLE_NAME.matcher(name).matches()) {
+        if (!TableFinder.isName(name)) {
             throw LedgerlineException.badRequest(
                     "A table's name has up to 128 letters, digits, '_', '.' and '-', and starts "
                             + "with a letter or a digit.");
@@ -275,41 +277,14 @@ public final class Ledger implements AutoCloseable {
 
     private boolean forEachTable(Predicate<Chores> work) {
         boolean worked = false;
-        for (OpenTable table : tables.values()) {
+        for (OpenTable table : tables.all()) {
             worked |= work.test(table.chores());
         }
         return worked;
     }
 
-    /** A table whose log is damaged counts, so that it cannot hide the others. Its own calls report the damage. */
-    private boolean exists(String name) {
-        try {
-            return opened(name).log().head().current().exists();
-        } catch (CorruptException e) {
-            return true;
-        }
-    }
-
-    private Stream<String> namesInStore() {
-        return root.folders("").stream()
-                .filter(name ->
-                        tables.containsKey(name) || (TABLE_NAME.matcher(name).matches() && hasLog(name)))
-                .sorted();
-    }
-
-    /** Slot 0 is a fence, so it is never deleted. */
-    private boolean hasLog(String name) {
-        Store folder = root.under(name).under(Storage.FOLDER);
-        return folder.read(Log.nameOf(0)) != null || !folder.list("", "", 1).isEmpty();
-    }
-
-    private OpenTable opened(String name) {
-        return tables.computeIfAbsent(
-                name, unused -> new OpenTable(root, name, resources, planner, peers, this::maxTailBytes));
-    }
-
     /** The tails of all tables together stay within a small part of the memory. */
     private long maxTailBytes() {
-        return Math.min(MAX_TAIL_BYTES, resources.memory().totalBytes() / 8 / Math.max(1, tables.size()));
+        return Math.min(MAX_TAIL_BYTES, resources.memory().totalBytes() / 8 / Math.max(1, tables.count()));
     }
 }

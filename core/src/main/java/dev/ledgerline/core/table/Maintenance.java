@@ -89,7 +89,7 @@ public final class Maintenance implements AutoCloseable {
 
     /** Gives each kind a thread for each table, up to its limit. */
     private void staff() {
-        for (int tables = Math.max(1, ledger.openTables().size()); tablesStaffed < tables; tablesStaffed++) {
+        for (int tables = Math.max(1, ledger.openCount()); tablesStaffed < tables; tablesStaffed++) {
             for (Kind kind : kinds) {
                 if (tablesStaffed < kind.mostThreads) {
                     loop(kind.name, kind.pause, () -> kind.rounds.visit(ledger.openTables()));
@@ -103,9 +103,8 @@ public final class Maintenance implements AutoCloseable {
         TableLog log = table.log();
         long quietMillis = log.nowMillis() - log.head().peek().timeMillis();
         // At random, so that the looks are spread out, and a store that falls silent is soon noticed.
-        long idleMillis = Math.floorMod(
-                platform.randomLong(),
-                2 * IDLE_LOOKS_APART.toMillis() * ledger.openTables().size());
+        long idleMillis =
+                Math.floorMod(platform.randomLong(), 2 * IDLE_LOOKS_APART.toMillis() * Math.max(1, ledger.openCount()));
         return Duration.ofMillis(
                 Math.max(FOLLOW_EVERY.toMillis(), Math.min(COMMITS_PER_LOOK * quietMillis, idleMillis)));
     }

@@ -5,16 +5,24 @@ import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.state.Identity;
+import dev.ledgerline.core.state.StateSize;
+import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a process keeps for one table name, across drops. Requests reach it through a {@link Table}. Thread-safe. */
 final class OpenTable {
+    /** The objects that serve a table, measured on an empty one. */
+    private static final int FIXED_BYTES = 8 << 10;
+
     private final TableLog table;
+    private final Desk desk;
     private final Planner planner;
     private final Store dataFiles;
     private final Store root;
@@ -26,6 +34,9 @@ final class OpenTable {
     private final CompactionLeases compactionLeases;
     private final LeaseGate leaseGate;
     private final SharedJob<VerifyReport> verification;
+    private volatile @Nullable Measured measured;
+
+    private record Measured(Identity identity, long bytes) {}
 
     OpenTable(Store root, String name, Resources resources, Planner planner, Peers peers, LongSupplier maxTailBytes) {
         this.table = TableLog.open(root, name, resources);
@@ -33,7 +44,7 @@ final class OpenTable {
         this.dataFiles = root.under(name);
         this.root = root;
         this.recovery = new Recovery(table);
-        Desk desk = new Desk(table, planner, maxTailBytes);
+        this.desk = new Desk(table, planner, maxTailBytes);
         this.router = new Router(table, peers, desk, recovery);
         this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         Warmer warmer = new Warmer(table, planner, router, peers);
@@ -78,6 +89,24 @@ final class OpenTable {
 
     Merges merges(TableLog pinned) {
         return new Merges(pinned, planner, scout, router, recovery);
+    }
+
+    /** About the heap that it holds now, outside the cache. */
+    @SuppressWarnings("ReferenceEquality") // Comparing two schemas costs as much as measuring one.
+    long retainedBytes() {
+        TableState state = table.head().peek();
+        if (state.identity() == null) {
+            return FIXED_BYTES;
+        }
+        Measured known = measured;
+        if (known == null || known.identity != state.identity()) {
+            known = new Measured(state.identity(), StateSize.of(state.definition()));
+            measured = known;
+        }
+        return FIXED_BYTES
+                + known.bytes
+                + StateSize.ofChangingParts(state)
+                + desk.merges().retainedBytes();
     }
 
     VerifyReport verify() {

@@ -1,10 +1,10 @@
 package dev.ledgerline.core.table;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -15,7 +15,7 @@ final class Rounds<T> {
 
     // Guarded by this.
     private final Set<T> taken = new HashSet<>();
-    private final Map<T, Long> dueNanos = new HashMap<>();
+    private final Map<T, Long> dueNanos = new WeakHashMap<>();
 
     /** @param work returns how long the table may be left alone */
     Rounds(LongSupplier clock, Function<T, Duration> work) {

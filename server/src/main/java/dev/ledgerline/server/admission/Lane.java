@@ -66,6 +66,11 @@ public final class Lane {
         return waiting.size();
     }
 
+    /** Whether work that can put off entering should. */
+    public boolean isCrowded() {
+        return waiting() > maxWaiting / 2;
+    }
+
     /** A place, if one is free at once. */
     public synchronized @Nullable Place tryEnter(Caller caller) {
         // Nobody is overtaken: whoever waits while a place is free is held back by a limit of its own.

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Notices that the client of a waiting request has gone. Jetty does not read from a connection while its request is
  * open, so nothing else would. Thread-safe, and never blocks.
  */
-public final class ClientWatch {
+final class ClientWatch {
     private static final Duration LOOKS_APART = Duration.ofMillis(20);
 
     private final EndPoint endPoint;
@@ -27,13 +27,13 @@ public final class ClientWatch {
     }
 
     /** Until {@link #stop}, the request counts as stalled once its client has gone, and is then ended by {@code end}. */
-    public synchronized void start(Runnable end) {
+    synchronized void start(Runnable end) {
         whenGone = end;
         nextLookNanos = System.nanoTime();
     }
 
     /** Returns false if the request has been ended, so that the caller must leave it alone. */
-    public boolean stop() {
+    boolean stop() {
         return take() != null;
     }
 

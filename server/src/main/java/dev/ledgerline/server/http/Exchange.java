@@ -54,9 +54,8 @@ public final class Exchange implements Caller {
     private final RequestBody body;
     private final Deque<AutoCloseable> owned = new ArrayDeque<>();
     private final AtomicBoolean ended = new AtomicBoolean();
-    private final long startNanos = System.nanoTime();
-    private final Steps steps = new Steps(this, startNanos);
-    private final ClientWatch clientWatch;
+
+    private final Steps steps;
 
     private final Trace trace = new Trace(System::nanoTime);
     private String operation = "unknown";
@@ -75,7 +74,7 @@ public final class Exchange implements Caller {
         this.endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
         this.client = Objects.requireNonNullElse(Request.getRemoteAddr(request), "");
         this.body = new RequestBody(this, request, stall);
-        this.clientWatch = new ClientWatch(endPoint, () -> setHeader("Connection", "close"));
+        this.steps = new Steps(this, endPoint);
     }
 
     void bind(Router.Match match) {
@@ -126,11 +125,7 @@ public final class Exchange implements Caller {
         return trace;
     }
 
-    public ClientWatch clientWatch() {
-        return clientWatch;
-    }
-
-    Steps steps() {
+    public Steps steps() {
         return steps;
     }
 
@@ -172,6 +167,11 @@ public final class Exchange implements Caller {
             own(place);
             resume(step);
         });
+    }
+
+    /** Its value holds on to a table, which a request that waits must not. */
+    void forgetLaterHeader() {
+        beforeSuccess = () -> {};
     }
 
     /** Runs the next step of a request that holds a place. */
@@ -242,6 +242,7 @@ public final class Exchange implements Caller {
         if (!failed) {
             beforeSuccess.run();
         }
+        forgetLaterHeader();
     }
 
     /** Sends {@code content} as fast as the client takes it, then runs a step that must not block. */
@@ -337,12 +338,12 @@ public final class Exchange implements Caller {
 
     @Override
     public long stalledNanos() {
-        return clientWatch.hasGone() ? Long.MAX_VALUE : stall.nanos();
+        return steps.client.hasGone() ? Long.MAX_VALUE : stall.nanos();
     }
 
     @Override
     public void cutOff() {
-        if (!clientWatch.end()) {
+        if (!steps.client.end()) {
             stall.stop();
             traffic.observer().cutOff();
             endPoint.close();

@@ -1,11 +1,13 @@
 package dev.ledgerline.server.http;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.NoRoomException;
 import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.scan.IndexPending;
 import dev.ledgerline.server.admission.Lane;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.io.EndPoint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * for an index, or, if it only reads, for a place among the streams. Those places are few, and each may hold a reply of
  * any size. For one thread at a time.
  */
-final class Steps {
+public final class Steps {
     /** Less than clients wait for a reply. */
     private static final Duration LONGEST_POSTPONEMENT = Duration.ofSeconds(20);
 
@@ -21,13 +23,14 @@ final class Steps {
     private static final Duration LONGEST_CROWDING = Duration.ofSeconds(40);
 
     private final Exchange exchange;
-    private final long startNanos;
+    private final long startNanos = System.nanoTime();
+    final ClientWatch client;
     private boolean onlyReads;
     private volatile Lane.@Nullable Place stream;
 
-    Steps(Exchange exchange, long startNanos) {
+    Steps(Exchange exchange, EndPoint endPoint) {
         this.exchange = exchange;
-        this.startNanos = startNanos;
+        this.client = new ClientWatch(endPoint, () -> exchange.setHeader("Connection", "close"));
     }
 
     void bind(Route route) {
@@ -61,12 +64,14 @@ final class Steps {
         try {
             placed.run();
         } catch (IndexPending pending) {
+            exchange.forgetLaterHeader();
             leaveStreams();
             postpone(pending, () -> runIn(lane, step));
         } catch (NoRoomException crowded) {
             if (!onlyReads || (stream != null && System.nanoTime() - startNanos > LONGEST_CROWDING.toNanos())) {
                 throw crowded;
             }
+            exchange.forgetLaterHeader();
             leaveStreams();
             runAsStream(lane, step);
         }
@@ -79,6 +84,21 @@ final class Steps {
         var unused = pending.built()
                 .orTimeout(leftNanos, TimeUnit.NANOSECONDS)
                 .whenComplete((built, late) -> exchange.attempt(late == null ? again : () -> exchange.refuse(pending)));
+    }
+
+    /** Begins a long wait with no place. If the client goes first, the request is ended and {@code forget} runs. */
+    public void park(Runnable forget) {
+        exchange.forgetLaterHeader();
+        client.start(() -> {
+            forget.run();
+            exchange.refuse(
+                    LedgerlineException.badRequest("The client closed its side of the connection, which ends a wait."));
+        });
+    }
+
+    /** Returns false if the request has ended. */
+    public boolean unpark() {
+        return client.stop();
     }
 
     boolean isStream() {

@@ -61,11 +61,13 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
         long newest = table.describe(At.newest()).version();
         long awaited = to == null ? from + 1 : to;
         if (newest < awaited && from <= newest && !wait.isZero()) {
+            String id = table.id();
             watch.await(
-                    table,
+                    exchange,
+                    id,
                     awaited,
                     wait,
-                    () -> exchange.runIn(lanes.reads(), () -> sendChanges(exchange, table, from, to, Duration.ZERO)));
+                    () -> sendChanges(exchange, tables.open(exchange, id), from, to, Duration.ZERO));
             return;
         }
         long last = to == null ? Math.max(from, newest) : to;

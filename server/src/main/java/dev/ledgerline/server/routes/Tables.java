@@ -6,6 +6,7 @@ import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Exchange;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What every route under /v1/tables/{table} does alike. */
 record Tables(Ledger ledger, Resources resources) {
@@ -13,7 +14,11 @@ record Tables(Ledger ledger, Resources resources) {
 
     /** Opens the request's table, which may block. A request that names an id never reaches another table. */
     Table open(Exchange exchange) {
-        return identified(exchange, ledger.table(exchange.table(), exchange.header(ID)));
+        return open(exchange, exchange.header(ID));
+    }
+
+    Table open(Exchange exchange, @Nullable String id) {
+        return identified(exchange, ledger.table(exchange.table(), id));
     }
 
     /** Lets clients tell a table that was dropped and created again from one whose versions went backwards. */

@@ -1,23 +1,40 @@
 package dev.ledgerline.server.routes;
 
-import dev.ledgerline.api.At;
-import dev.ledgerline.core.table.Table;
+import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.server.admission.Lane;
+import dev.ledgerline.server.http.Exchange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Requests that wait for a version to come, without a thread each and with one look at a table for all of them. */
+/**
+ * Requests that wait for a version to come, without a thread each and with one look at a table for all of them. A
+ * waiter holds only its table's name, so the table may be closed meanwhile.
+ */
 public final class VersionWatch {
-    private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+    /** How long past its time a waiter may be held back while the lane is crowded. */
+    private static final Duration LONGEST_DELAY = Duration.ofSeconds(5);
+
+    private final Ledger ledger;
+    private final Lane lane;
+    private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
     private volatile boolean stopped;
 
-    private record Waiter(Table table, long version, long deadlineNanos, Runnable wake) {}
+    private record Waiter(Exchange exchange, String tableId, long version, long deadlineNanos, Runnable step) {}
 
-    /** {@code wake} runs once, when the version exists or the time is up, and must not block. */
-    void await(Table table, long version, Duration patience, Runnable wake) {
-        waiters.add(new Waiter(table, version, System.nanoTime() + patience.toNanos(), wake));
+    /** Waiters go on in {@code lane}, no more at once than its queue takes. */
+    public VersionWatch(Ledger ledger, Lane lane) {
+        this.ledger = ledger;
+        this.lane = lane;
+    }
+
+    /** Runs {@code step} when the version exists or the time is up, unless the client has gone by then. */
+    void await(Exchange exchange, String tableId, long version, Duration patience, Runnable step) {
+        Waiter waiter = new Waiter(exchange, tableId, version, System.nanoTime() + patience.toNanos(), step);
+        exchange.steps().park(() -> waiters.remove(waiter));
+        waiters.add(waiter);
     }
 
     /** Makes every wait end at the next poll. */
@@ -30,20 +47,25 @@ public final class VersionWatch {
         Map<String, Long> newestById = new HashMap<>();
         for (var each = waiters.iterator(); each.hasNext(); ) {
             Waiter waiter = each.next();
-            if (stopped
-                    || System.nanoTime() - waiter.deadlineNanos > 0
-                    || newestById.computeIfAbsent(waiter.table.id(), id -> newestOf(waiter.table)) >= waiter.version) {
+            long lateNanos = System.nanoTime() - waiter.deadlineNanos;
+            boolean mayWake = lateNanos > LONGEST_DELAY.toNanos() || !lane.isCrowded();
+            if (mayWake
+                    && (stopped
+                            || lateNanos > 0
+                            || newestById.computeIfAbsent(waiter.tableId, id -> newestOf(waiter)) >= waiter.version)) {
                 each.remove();
-                waiter.wake.run();
+                if (waiter.exchange.steps().unpark()) {
+                    waiter.exchange.runIn(lane, waiter.step);
+                }
             }
         }
     }
 
-    private static long newestOf(Table table) {
+    /** A drop or a failure wakes the table's waiters. Each then meets it itself, and reports it to its client. */
+    private long newestOf(Waiter waiter) {
         try {
-            return table.read(At.newest()).version();
+            return ledger.newestVersion(waiter.exchange.table(), waiter.tableId).orElse(Long.MAX_VALUE);
         } catch (RuntimeException e) {
-            // Wakes the table's waiters. Each then meets the failure itself, and reports it to its client.
             return Long.MAX_VALUE;
         }
     }

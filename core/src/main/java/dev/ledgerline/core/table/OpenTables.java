@@ -1,0 +1,186 @@
+package dev.ledgerline.core.table;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.ledgerline.core.memory.Loan;
+import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.store.LocalDisk;
+import dev.ledgerline.core.store.Resources;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables that a process has in memory, within a third of its cache, which lends them the room. Past that, those
+ * that were least recently asked for are closed. Thread-safe.
+ *
+ * <p>Closing only forgets a table, as a restart would: the next request loads it again, and the next write takes it over
+ * in a new term. Requests that are under way go on with it, and until they end it is handed out again, so that a process
+ * never has two sequencers for one table.
+ */
+final class OpenTables {
+    private static final int PART_OF_CACHE = 3;
+
+    /** However large they are, so that one large table and a few others do not close each other in turn. */
+    private static final int ALWAYS_OPEN = 4;
+
+    /** A table is read only after it has been opened, so this many of the latest are measured again at each opening. */
+    private static final int LATEST = 64;
+
+    /** What a table that has yet to be read counts as, for those that are opened ahead of need. */
+    private static final long UNREAD_BYTES = 256 << 10;
+
+    /** Workers find a merge only in an open table, so one that has any stays this much longer. */
+    private static final Duration GRACE_FOR_MERGES = Duration.ofMinutes(1);
+
+    private static final Duration CROWDED_FOR = Duration.ofMinutes(1);
+
+    private final Platform platform;
+    private final LocalDisk disk;
+    private final Function<String, OpenTable> opener;
+    private final long capacityBytes;
+    private final Loan memory;
+    private final Map<String, OpenTable> open = new ConcurrentSkipListMap<>();
+    private final Map<String, Usage> usages = new ConcurrentHashMap<>();
+    private final Map<String, OpenTable> stillInUse = Caffeine.newBuilder()
+            .weakValues()
+            .executor(Runnable::run)
+            .<String, OpenTable>build()
+            .asMap();
+
+    // Guarded by this.
+    private final Deque<String> latest = new ArrayDeque<>();
+    private long usedBytes;
+    private long crowdedUntilNanos;
+
+    private static final class Usage {
+        final OpenTable table;
+        volatile long askedNanos;
+        long bytes;
+
+        Usage(OpenTable table) {
+            this.table = table;
+        }
+    }
+
+    private record Idle(OpenTable table, long nanos) {}
+
+    OpenTables(Resources resources, Function<String, OpenTable> opener) {
+        this.platform = resources.platform();
+        this.disk = resources.disk();
+        this.opener = opener;
+        this.capacityBytes = resources.cache().capacityBytes() / PART_OF_CACHE;
+        this.memory = resources.cache().newLoan();
+        this.crowdedUntilNanos = platform.nanoTime();
+    }
+
+    /** In the order of their names. The view is live. */
+    Collection<OpenTable> all() {
+        return open.values();
+    }
+
+    int count() {
+        return usages.size();
+    }
+
+    /** Null unless it is open. This does not count as asking for it. */
+    @Nullable
+    OpenTable peek(String name) {
+        return open.get(name);
+    }
+
+    OpenTable use(String name) {
+        Usage usage = usages.get(name);
+        if (usage == null) {
+            return add(name);
+        }
+        usage.askedNanos = platform.nanoTime();
+        return usage.table;
+    }
+
+    /** Measures every table again, and closes what no longer fits. To be called a few times a second. */
+    synchronized void fit() {
+        usages.values().forEach(this::measure);
+        if (usedBytes > capacityBytes) {
+            closeIdle();
+        }
+        memory.resize(usedBytes);
+    }
+
+    /** How many more tables may be opened that nobody has asked for. */
+    synchronized long spareCount() {
+        if (platform.nanoTime() - crowdedUntilNanos < 0) {
+            return 0;
+        }
+        long unread = all().stream()
+                .filter(table -> table.log().head().peek().slot() < 0)
+                .count();
+        return Math.max(ALWAYS_OPEN - count(), (capacityBytes * 3 / 4 - usedBytes) / UNREAD_BYTES - unread);
+    }
+
+    void close() {
+        memory.close();
+    }
+
+    private synchronized OpenTable add(String name) {
+        Usage usage = usages.get(name);
+        if (usage != null) {
+            return usage.table;
+        }
+        OpenTable revived = stillInUse.remove(name);
+        usage = new Usage(revived == null ? opener.apply(name) : revived);
+        usage.askedNanos = platform.nanoTime();
+        usages.put(name, usage);
+        open.put(name, usage.table);
+        latest.addLast(name);
+        if (latest.size() > LATEST) {
+            latest.removeFirst();
+        }
+        latest.stream().map(usages::get).filter(Objects::nonNull).forEach(this::measure);
+        if (usedBytes > capacityBytes) {
+            closeIdle();
+        }
+        memory.resize(usedBytes);
+        return usage.table;
+    }
+
+    private void measure(Usage usage) {
+        long bytes = usage.table.retainedBytes();
+        usedBytes += bytes - usage.bytes;
+        usage.bytes = bytes;
+    }
+
+    /** Frees an eighth at once, so that the tables are not sorted for each one that is opened. */
+    private void closeIdle() {
+        long now = platform.nanoTime();
+        List<Idle> longestFirst = usages.values().stream()
+                .map(usage -> new Idle(
+                        usage.table,
+                        now - usage.askedNanos - graceOf(usage.table).toNanos()))
+                .sorted(Comparator.comparingLong(Idle::nanos).reversed().thenComparing(idle -> idle.table.name()))
+                .toList();
+        for (Idle idle : longestFirst) {
+            if (count() <= ALWAYS_OPEN || usedBytes <= capacityBytes / 8 * 7) {
+                return;
+            }
+            String name = idle.table.name();
+            open.remove(name);
+            usedBytes -= Objects.requireNonNull(usages.remove(name)).bytes;
+            stillInUse.put(name, idle.table);
+            disk.release(idle.table.log().storage().store().location() + " ");
+            crowdedUntilNanos = now + CROWDED_FOR.toNanos();
+        }
+    }
+
+    private static Duration graceOf(OpenTable table) {
+        return table.log().head().peek().merges().isEmpty() ? Duration.ZERO : GRACE_FOR_MERGES;
+    }
+}
