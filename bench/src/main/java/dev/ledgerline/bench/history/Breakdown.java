@@ -49,7 +49,7 @@ public final class Breakdown {
                 "class",
                 "requests",
                 "wait",
-                phases.stream().map(" %9s"::formatted).collect(Collectors.joining()),
+                phases.stream().map(" %10s"::formatted).collect(Collectors.joining()),
                 "rest");
         slowest.forEach((type, requests) -> Lines.print(
                 out,
@@ -59,7 +59,7 @@ public final class Breakdown {
                 meanMillis(requests, Observation::waitMicros),
                 phases.stream()
                         .map(phase ->
-                                String.format(Locale.ROOT, " %9.1f", meanMillis(requests, seen -> in(phase, seen))))
+                                String.format(Locale.ROOT, " %10.1f", meanMillis(requests, seen -> in(phase, seen))))
                         .collect(Collectors.joining()),
                 meanMillis(requests, Breakdown::unexplainedMicros)));
     }

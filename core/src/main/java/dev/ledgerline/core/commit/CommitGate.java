@@ -1,6 +1,8 @@
 package dev.ledgerline.core.commit;
 
+import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.Trace;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,7 +39,7 @@ final class CommitGate {
         while (holders.entrySet().stream()
                 .anyMatch(hold ->
                         deadlineNanos.containsKey(hold.getKey()) && hold.getValue() - platform.nanoTime() > 0)) {
-            platform.sleep(POLL);
+            Trace.run(Phase.TURN, () -> platform.sleep(POLL));
         }
     }
 }

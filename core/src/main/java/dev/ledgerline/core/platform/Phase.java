@@ -20,6 +20,8 @@ public enum Phase {
     DISK,
     /** Passing a write to the sequencer, less what the sequencer accounts for. */
     FORWARD,
+    /** Writing, or waiting for, the checkpoints that have fallen too far behind for a write to go on. */
+    CHECKPOINT,
     /** Waiting for the sequencer to put a write in a slot. */
     TURN,
     /** The store's write of that slot. */

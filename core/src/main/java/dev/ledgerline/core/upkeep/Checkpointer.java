@@ -2,6 +2,8 @@ package dev.ledgerline.core.upkeep;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.replay.Relayout;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.sequence.NotSequencerException;
@@ -76,9 +78,9 @@ public final class Checkpointer {
 
     /** Slows a committer down, by having it do or await the checkpoints that have fallen behind. */
     public void relieve() {
-        boolean stepped = true;
+        boolean stepped = isBehind(table.head().peek());
         while (stepped) {
-            stepped = stepIf(state -> isBehind(state) && isDue(state));
+            stepped = Trace.get(Phase.CHECKPOINT, () -> stepIf(state -> isBehind(state) && isDue(state)));
         }
     }
 
