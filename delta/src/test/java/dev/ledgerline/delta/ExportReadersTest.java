@@ -11,6 +11,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Table;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -61,15 +62,11 @@ class ExportReadersTest {
 
     @Test
     void deltaRsAndPolarsFindEveryRow() throws Exception {
-        assumeTrue(
-                new ProcessBuilder("sh", "-c", "python3 -c 'import deltalake, polars, pyarrow'")
-                                .start()
-                                .waitFor()
-                        == 0,
-                "deltalake, polars or pyarrow is not installed");
+        String python = System.getenv().getOrDefault("DELTA_RS_PYTHON", "");
+        assumeTrue(Files.isRegularFile(Path.of(python)), "DELTA_RS_PYTHON names no Python with deltalake and polars");
 
         String printed =
-                Programs.run(new ProcessBuilder("python3", "src/test/python/read_export.py", exported.toString()));
+                Programs.run(new ProcessBuilder(python, "src/test/python/read_export.py", exported.toString()));
 
         for (String reader : List.of("delta-rs", "Polars")) {
             assertThat(printed.lines())
