@@ -36,9 +36,7 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
         try {
             result = table.client()
                     .withId(table.id())
-                    .commitForResult(
-                            Actions.handle(change.toBytes()),
-                            effect.stateIn(options.withAuthor(author), table.version()));
+                    .commitForResult(Actions.handle(change.toBytes()), effect.stateIn(options.withAuthor(author)));
         } catch (Refusal refusal) {
             // After any other failure the commit may yet land, and would need its files.
             if (refusal.code() == ErrorCode.CONFLICT && !refusal.followsLostReply()) {

@@ -7,6 +7,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
+import org.apache.spark.sql.connector.expressions.filter.Predicate;
+import org.apache.spark.sql.internal.connector.PredicateUtils;
 import org.apache.spark.sql.sources.AlwaysFalse;
 import org.apache.spark.sql.sources.AlwaysTrue;
 import org.apache.spark.sql.sources.And;
@@ -65,6 +67,15 @@ final class Conditions {
             length += sql.get().length() + " AND ".length();
         }
         return length < LONGEST_SQL;
+    }
+
+    /** Spark turns an OR into one of its sides if it has no filter for the other, and does not say so. */
+    static boolean becomeFiltersWhole(Predicate[] predicates) {
+        return Stream.of(predicates)
+                .allMatch(predicate -> PredicateUtils.toV1(predicate).isDefined()
+                        && becomeFiltersWhole(Stream.of(predicate.children())
+                                .filter(Predicate.class::isInstance)
+                                .toArray(Predicate[]::new)));
     }
 
     boolean isPartitionColumn(String[] path) {

@@ -12,6 +12,7 @@ import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
 import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.types.DataType$;
 import org.apache.spark.sql.types.StructType;
 
 /** Translates what CREATE TABLE and ALTER TABLE state, and refuses by name what Ledgerline would not keep. */
@@ -25,6 +26,9 @@ final class Definitions {
     private Definitions() {}
 
     static TableDefinition of(TableInfo table) {
+        if (table.constraints().length > 0) {
+            throw LedgerlineException.badRequest("A Ledgerline table has no constraints but NOT NULL.");
+        }
         ObjectNode definition = Json.mapper().createObjectNode();
         definition.putPOJO("schema", Schemas.fields(table.schema()));
         definition.putPOJO(
@@ -57,22 +61,67 @@ final class Definitions {
                 String.valueOf(table.checkpointInterval()));
     }
 
+    /**
+     * Refuses a replacement that defines another table, since all versions share their columns and partitioning. What it
+     * leaves unstated stays as it is.
+     */
+    static void requireSame(String name, TableDefinition table, TableInfo replacement) {
+        TableDefinition stated = of(replacement);
+        StructType columns = Schemas.toSpark(table.schema());
+        StructType newColumns = Schemas.toSpark(stated.schema());
+        if (!DataType$.MODULE$.equalsIgnoreCompatibleNullability(columns, newColumns)) {
+            throw cannotChange(
+                    name,
+                    "columns from (" + columns.toDDL() + ") to (" + newColumns.toDDL() + ")",
+                    "Select the same columns in the same order, after ALTER TABLE ADD COLUMN for any new one");
+        }
+        if (!stated.partitionBy().isEmpty() && !stated.partitionBy().equals(table.partitionBy())) {
+            throw cannotChange(
+                    name,
+                    "partitioning from " + table.partitionBy() + " to " + stated.partitionBy(),
+                    "Leave the partitioning out");
+        }
+        properties(stated).forEach((key, value) -> {
+            if (replacement.properties().containsKey(key)
+                    && !value.equals(properties(table).get(key))) {
+                throw cannotChange(name, key + " to " + value, "Leave that property out");
+            }
+        });
+    }
+
+    private static LedgerlineException cannotChange(String name, String change, String remedy) {
+        return LedgerlineException.badRequest("Replacing " + name + " keeps its history, and so cannot change its "
+                + change + ". Nothing was written. " + remedy + ", or write to a new table.");
+    }
+
     static dev.ledgerline.api.TableChange changeOf(TableChange... changes) {
         StructType added = new StructType();
         ObjectNode request = Json.mapper().createObjectNode();
         for (TableChange change : changes) {
             if (change instanceof TableChange.AddColumn add && add.fieldNames().length == 1 && add.position() == null) {
+                if (add.defaultValue() != null) {
+                    throw LedgerlineException.badRequest("A Ledgerline column has no default but null. Add "
+                            + add.fieldNames()[0] + " without one, and fill it with UPDATE.");
+                }
                 added = added.add(add.fieldNames()[0], add.dataType(), add.isNullable(), add.comment());
             } else if (change instanceof TableChange.SetProperty set
                     && set.property().equals(RETENTION)) {
                 request.put(RETENTION, set.value());
             } else {
-                throw LedgerlineException.badRequest(
-                        "Ledgerline can add a column at the end, or set the retention. It cannot do this "
-                                + change.getClass().getSimpleName() + ".");
+                throw refusalOf(change);
             }
         }
         request.putPOJO("addColumns", Schemas.fields(added));
         return Json.readRequest(Json.toBytes(request), dev.ledgerline.api.TableChange.class);
+    }
+
+    /** Names the column, since a MERGE WITH SCHEMA EVOLUTION asks for changes that nobody has spelled out. */
+    private static LedgerlineException refusalOf(TableChange change) {
+        String column =
+                change instanceof TableChange.ColumnChange one ? " of " + String.join(".", one.fieldNames()) : "";
+        String remedy = change instanceof TableChange.UpdateColumnType ? " Cast new values to the column's type." : "";
+        return LedgerlineException.badRequest(
+                "Ledgerline can add a whole column at the end, or set the retention. It cannot do this "
+                        + change.getClass().getSimpleName() + column + "." + remedy);
     }
 }

@@ -11,9 +11,11 @@ import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
 import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.StagedTable;
+import org.apache.spark.sql.connector.catalog.StagingTableCatalog;
 import org.apache.spark.sql.connector.catalog.Table;
-import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
+import org.apache.spark.sql.connector.catalog.TableInfo;
 import org.apache.spark.sql.connector.catalog.TableWritePrivilege;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
@@ -25,7 +27,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  * spark.sql.catalog.ledger.coordinator http://a:7420,http://b:7420
  * </pre>
  */
-public final class LedgerlineCatalog implements TableCatalog {
+public final class LedgerlineCatalog implements StagingTableCatalog {
     private String name = "";
     private Cluster cluster = new Cluster("", null);
 
@@ -82,7 +84,7 @@ public final class LedgerlineCatalog implements TableCatalog {
         return load(table, At.timestamp(Instant.EPOCH.plus(micros, ChronoUnit.MICROS)), LedgerlineTable.Purpose.READ);
     }
 
-    private Table load(Identifier table, LedgerlineTable.Purpose purpose) throws NoSuchTableException {
+    private LedgerlineTable load(Identifier table, LedgerlineTable.Purpose purpose) throws NoSuchTableException {
         try {
             return load(table, At.newest(), purpose);
         } catch (LedgerlineException e) {
@@ -93,7 +95,7 @@ public final class LedgerlineCatalog implements TableCatalog {
         }
     }
 
-    private Table load(Identifier table, At at, LedgerlineTable.Purpose purpose) {
+    private LedgerlineTable load(Identifier table, At at, LedgerlineTable.Purpose purpose) {
         return new LedgerlineTable(cluster, table.name(), client(table).describe(at), purpose);
     }
 
@@ -106,7 +108,33 @@ public final class LedgerlineCatalog implements TableCatalog {
     }
 
     @Override
-    public Table createTable(Identifier table, org.apache.spark.sql.connector.catalog.TableInfo info)
+    public Table createTable(Identifier table, TableInfo info)
+            throws TableAlreadyExistsException, NoSuchNamespaceException {
+        return create(table, info);
+    }
+
+    @Override
+    public StagedTable stageCreate(Identifier table, TableInfo info)
+            throws TableAlreadyExistsException, NoSuchNamespaceException {
+        return new Staged.Creation(create(table, info));
+    }
+
+    /** A catalog that stages nothing has its table dropped by Spark, before the new rows are even read. */
+    @Override
+    public StagedTable stageReplace(Identifier table, TableInfo info) throws NoSuchTableException {
+        return Staged.Replacement.of(load(table, LedgerlineTable.Purpose.WRITE), info);
+    }
+
+    @Override
+    public StagedTable stageCreateOrReplace(Identifier table, TableInfo info) throws NoSuchNamespaceException {
+        try {
+            return tableExists(table) ? stageReplace(table, info) : stageCreate(table, info);
+        } catch (NoSuchTableException | TableAlreadyExistsException raced) {
+            return stageCreateOrReplace(table, info);
+        }
+    }
+
+    private LedgerlineTable create(Identifier table, TableInfo info)
             throws TableAlreadyExistsException, NoSuchNamespaceException {
         requireNone(table.namespace());
         try {

@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.expressions.Expressions;
 import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.RowLevelOperationBuilder;
@@ -36,19 +38,22 @@ final class LedgerlineTable
 
     private final TableRef ref;
     private final Layout layout;
-    private final Map<String, String> properties;
-    private final Purpose purpose;
-    private volatile boolean scanned;
+    private final TableDefinition definition;
+    private volatile Purpose purpose;
 
     LedgerlineTable(Cluster cluster, String name, TableInfo info, Purpose purpose) {
         this.ref = new TableRef(cluster, name, info.id(), info.location(), info.version());
         this.layout = new Layout(Schemas.toSpark(info.schema()), info.partitionBy());
-        this.properties = Definitions.properties(info.definition());
+        this.definition = info.definition();
         this.purpose = purpose;
     }
 
     TableRef ref() {
         return ref;
+    }
+
+    TableDefinition definition() {
+        return definition;
     }
 
     Layout layout() {
@@ -93,7 +98,7 @@ final class LedgerlineTable
 
     @Override
     public Map<String, String> properties() {
-        return properties;
+        return Definitions.properties(definition);
     }
 
     @Override
@@ -103,7 +108,8 @@ final class LedgerlineTable
                 TableCapability.BATCH_WRITE,
                 TableCapability.STREAMING_WRITE,
                 TableCapability.TRUNCATE,
-                TableCapability.OVERWRITE_BY_FILTER);
+                TableCapability.OVERWRITE_BY_FILTER,
+                TableCapability.AUTOMATIC_SCHEMA_EVOLUTION);
     }
 
     @Override
@@ -113,19 +119,29 @@ final class LedgerlineTable
 
     @Override
     public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
-        scanned = true;
         return new PlanBuilder(this, options, null);
     }
 
     @Override
     public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-        // Spark runs a MERGE that only inserts as an append, which shows only in that it has read its own target.
-        return new LedgerlineWrite(this, info, () -> scanned ? Effect.appendAfterReading() : Effect.append());
+        return new LedgerlineWrite(this, info, this::appending);
+    }
+
+    /** Spark runs a MERGE that only inserts as an append, which shows only in that it has read its own target. */
+    private Effect appending() {
+        return RunningStatement.versionRead(ref).map(Effect::appendAfterReading).orElseGet(Effect::append);
     }
 
     @Override
     public RowLevelOperationBuilder newRowLevelOperationBuilder(RowLevelOperationInfo info) {
+        // Spark loads a target as if to read it when it has added columns, or reaches it through a view.
+        purpose = Purpose.WRITE;
         return () -> new Rewrite(this, info.command());
+    }
+
+    @Override
+    public boolean canDeleteWhere(Predicate[] predicates) {
+        return Conditions.becomeFiltersWhole(predicates) && SupportsDelete.super.canDeleteWhere(predicates);
     }
 
     @Override
@@ -135,10 +151,19 @@ final class LedgerlineTable
 
     @Override
     public void deleteWhere(Filter[] filters) {
-        new Commit(ref, Effect.replacing("delete", wholeFiles(filters)), List.of()).apply(CommitOptions.NONE);
+        new Commit(ref, Effect.replacing("delete", wholeFiles(ref, filters)), List.of()).apply(CommitOptions.NONE);
     }
 
-    FileSelection wholeFiles(Filter[] filters) {
-        return FileSelection.plan(ref, new Conditions(layout).toSql(filters), CaseInsensitiveStringMap.empty());
+    /**
+     * If the new rows were made from this table, removes the files of the very version that they were made from. At any
+     * other, an append in between would be lost or doubled.
+     */
+    Effect overwriting(Filter[] filters) {
+        TableRef read = RunningStatement.versionRead(ref).map(ref::at).orElse(ref);
+        return Effect.replacing("overwrite", wholeFiles(read, filters));
+    }
+
+    private FileSelection wholeFiles(TableRef version, Filter[] filters) {
+        return FileSelection.plan(version, new Conditions(layout).toSql(filters), CaseInsensitiveStringMap.empty());
     }
 }

@@ -11,6 +11,7 @@ import org.apache.spark.sql.connector.expressions.Expression;
 import org.apache.spark.sql.connector.expressions.Expressions;
 import org.apache.spark.sql.connector.expressions.SortDirection;
 import org.apache.spark.sql.connector.expressions.SortOrder;
+import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
@@ -30,25 +31,35 @@ final class LedgerlineWrite implements SupportsOverwrite, RequiresDistributionAn
     private final LedgerlineTable table;
     private final LogicalWriteInfo info;
     private final Supplier<Effect> effect;
+    private final boolean overwrites;
 
+    /** @param effect asked when a batch commits */
     LedgerlineWrite(LedgerlineTable table, LogicalWriteInfo info, Supplier<Effect> effect) {
+        this(table, info, effect, false);
+        WriteOptions.requireKnown(info.options());
+    }
+
+    private LedgerlineWrite(LedgerlineTable table, LogicalWriteInfo info, Supplier<Effect> effect, boolean overwrites) {
+        this.overwrites = overwrites;
         this.table = table;
         this.info = info;
         this.effect = effect;
     }
 
+    /** Refuses here, since Spark's own refusal gives no reason. */
     @Override
-    public boolean canOverwrite(Filter[] filters) {
-        return table.canDeleteWhere(filters);
+    public boolean canOverwrite(Predicate[] predicates) {
+        if (!table.canDeleteWhere(predicates)) {
+            throw LedgerlineException.badRequest(
+                    "An overwrite's condition may only compare partition columns with values."
+                            + " Use DELETE or MERGE for any other.");
+        }
+        return true;
     }
 
     @Override
     public WriteBuilder overwrite(Filter[] filters) {
-        if (!canOverwrite(filters)) {
-            throw LedgerlineException.badRequest(
-                    "An overwrite's condition may name only partition columns. Use DELETE or MERGE for others.");
-        }
-        return new LedgerlineWrite(table, info, () -> Effect.replacing("overwrite", table.wholeFiles(filters)));
+        return new LedgerlineWrite(table, info, () -> table.overwriting(filters), true);
     }
 
     @Override
@@ -88,7 +99,7 @@ final class LedgerlineWrite implements SupportsOverwrite, RequiresDistributionAn
 
     @Override
     public StreamingWrite toStreaming() {
-        if (effect.get().replaced() != null) {
+        if (overwrites) {
             throw LedgerlineException.badRequest(
                     "A stream can only append to a Ledgerline table. Use foreachBatch for anything else.");
         }
@@ -111,7 +122,7 @@ final class LedgerlineWrite implements SupportsOverwrite, RequiresDistributionAn
 
         @Override
         public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo tasks) {
-            return TaskWriters.of(table, info.options());
+            return StreamWriters.of(table, info);
         }
 
         @Override

@@ -6,6 +6,7 @@ import org.apache.spark.sql.connector.read.SupportsPushDownFilters;
 import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.DoubleType;
 import org.apache.spark.sql.types.FloatType;
 import org.apache.spark.sql.types.StructType;
@@ -67,9 +68,13 @@ final class PlanBuilder implements SupportsPushDownFilters, SupportsPushDownRequ
                 .toArray(Filter[]::new);
     }
 
-    /** To Parquet's filters -0.0 is not 0.0, and most writers leave NaN out of a row group's maximum. */
+    /**
+     * To Parquet's filters -0.0 is not 0.0, and most writers leave NaN out of a row group's maximum. Arrow before 4.0
+     * ordered decimals wrongly.
+     */
     private boolean skipsRowGroupsSafely(String[] column) {
         DataType type = table.layout().typeAt(column);
-        return !conditions.isPartitionColumn(column) && !(type instanceof FloatType || type instanceof DoubleType);
+        return !conditions.isPartitionColumn(column)
+                && !(type instanceof FloatType || type instanceof DoubleType || type instanceof DecimalType);
     }
 }

@@ -69,6 +69,10 @@ class PlanScan implements SupportsReportStatistics, Batch {
 
     @Override
     public PartitionReaderFactory createReaderFactory() {
-        return SliceReaders.of(columns, rowGroupFilters);
+        return SliceReaders.of(columns, rowGroupFilters, rewritesFiles());
+    }
+
+    boolean rewritesFiles() {
+        return false;
     }
 }

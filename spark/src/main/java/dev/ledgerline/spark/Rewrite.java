@@ -61,7 +61,7 @@ final class Rewrite implements RowLevelOperation {
     private Effect effect() {
         PlanScan read = scan;
         return read == null
-                ? Effect.appendAfterReading()
+                ? Effect.appendAfterReading(table.ref().version())
                 : Effect.replacing(command.name().toLowerCase(Locale.ROOT), read.files());
     }
 
@@ -72,6 +72,11 @@ final class Rewrite implements RowLevelOperation {
         WholeFiles(FileSelection files, ReadColumns columns, NamedReference[] groupColumn) {
             super(files, columns, new Filter[0]);
             this.groupColumn = groupColumn;
+        }
+
+        @Override
+        boolean rewritesFiles() {
+            return true;
         }
 
         @Override

@@ -19,9 +19,9 @@ record Slice(
     /** Fetches all at once, so that the coordinator does not wait while rows are processed. */
     List<DataFile> fetch() {
         try (Plan plan = table.client().plan(PlanRequest.where(where), table.version(), new Split(from, to))) {
-            List<DataFile> files = plan.toList();
-            table.describeNewest(); // Fails if these are the files of another table of the same name.
-            return files.stream().filter(file -> groups.holds(file.path())).toList();
+            return plan.toList().stream()
+                    .filter(file -> groups.holds(file.path()))
+                    .toList();
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.client.DataFile;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -19,12 +20,16 @@ import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
 import org.apache.spark.unsafe.types.UTF8String;
+import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
 
 /** On an executor, fetches a slice's files and hands them to Spark's own Parquet reader. */
-record SliceReaders(PartitionReaderFactory parquet, StructType constants, FileColumns hidden)
-        implements PartitionReaderFactory {
+record SliceReaders(
+        PartitionReaderFactory parquet,
+        StructType constants,
+        FileColumns hidden,
+        @Nullable UnknownColumns unknown) implements PartitionReaderFactory {
     /** Passing over a file would give a wrong answer, and lose its rows for good in a rewrite. */
     private static final Map<String, String> STRICT =
             Map.of("ignoreMissingFiles", "false", "ignoreCorruptFiles", "false");
@@ -33,7 +38,7 @@ record SliceReaders(PartitionReaderFactory parquet, StructType constants, FileCo
     private static final long WHOLE_FILE = 1L << 60;
 
     @SuppressWarnings("NullAway") // The file index is used only for planning, which Ledgerline does.
-    static SliceReaders of(ReadColumns columns, Filter[] rowGroupFilters) {
+    static SliceReaders of(ReadColumns columns, Filter[] rowGroupFilters, boolean forRewrite) {
         org.apache.spark.sql.classic.SparkSession spark = org.apache.spark.sql.classic.SparkSession.active();
         Configuration hadoop = spark.sessionState().newHadoopConf();
         StoreFileSystem.register(hadoop);
@@ -53,7 +58,9 @@ record SliceReaders(PartitionReaderFactory parquet, StructType constants, FileCo
                 none,
                 none,
                 new org.apache.spark.sql.connector.read.VariantExtraction[0]);
-        return new SliceReaders(scan.createReaderFactory(), columns.constant(), FileColumns.of(layout));
+        UnknownColumns unknown =
+                forRewrite ? new UnknownColumns(layout.writtenSchema(), new SerializableConfiguration(hadoop)) : null;
+        return new SliceReaders(scan.createReaderFactory(), columns.constant(), FileColumns.of(layout), unknown);
     }
 
     @Override
@@ -73,8 +80,12 @@ record SliceReaders(PartitionReaderFactory parquet, StructType constants, FileCo
 
     private FilePartition fetch(Slice slice) {
         String folder = slice.table().location();
+        List<DataFile> files = slice.fetch();
+        if (unknown != null) {
+            files.forEach(file -> unknown.requireNoneIn(file.location(folder)));
+        }
         return new FilePartition(
-                0, slice.fetch().stream().map(file -> partitioned(file, folder)).toArray(PartitionedFile[]::new));
+                0, files.stream().map(file -> partitioned(file, folder)).toArray(PartitionedFile[]::new));
     }
 
     private PartitionedFile partitioned(DataFile file, String folder) {

@@ -1,7 +1,5 @@
 package dev.ledgerline.spark;
 
-import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.TableClient;
 import java.io.Serializable;
 
@@ -12,17 +10,12 @@ import java.io.Serializable;
  */
 record TableRef(Cluster cluster, String name, String id, String location, long version) implements Serializable {
 
+    /** Its calls fail once this very table has been dropped. */
     TableClient client() {
-        return cluster.client().table(name);
+        return cluster.client().table(name).withId(id);
     }
 
-    /** The newest version of this very table. */
-    TableInfo describeNewest() {
-        TableInfo info = client().describe();
-        if (!info.id().equals(id)) {
-            throw LedgerlineException.conflict(
-                    "The table " + name + " was dropped and created again meanwhile.", info.version());
-        }
-        return info;
+    TableRef at(long otherVersion) {
+        return new TableRef(cluster, name, id, location, otherVersion);
     }
 }

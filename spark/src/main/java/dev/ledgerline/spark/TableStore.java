@@ -71,7 +71,7 @@ final class TableStore {
 
     /** Writes the actions that {@code source} gives as runs. */
     Handle record(Consumer<ChangeBuilder> source) {
-        TableInfo now = table.describeNewest();
+        TableInfo now = table.client().describe();
         Change change;
         try (ChangeBuilder builder = new ChangeBuilder(now.definition(), runs, now.slot(), Shared.RESOURCES)) {
             source.accept(builder);
@@ -91,7 +91,7 @@ final class TableStore {
 
     /** The same change in one run of adds and one of removes. */
     Handle fold(Change change) {
-        long slot = table.describeNewest().slot();
+        long slot = table.client().describe().slot();
         return new Handle(new Change(
                 merged(change.adds(), slot), merged(change.removes(), slot), change.dataChange(), change.digest()));
     }

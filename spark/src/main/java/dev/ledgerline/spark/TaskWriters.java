@@ -12,7 +12,6 @@ import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.write.DataWriter;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
-import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
 import org.apache.spark.sql.execution.datasources.OutputWriter;
 import org.apache.spark.sql.execution.datasources.OutputWriterFactory;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
@@ -25,7 +24,7 @@ import scala.jdk.javaapi.CollectionConverters;
 /** Carries to executors what they need to write a table's files with Spark's own Parquet writer. */
 record TaskWriters(
         TableRef table, Layout layout, OutputWriterFactory parquet, SerializableConfiguration hadoop, long rowsPerFile)
-        implements DataWriterFactory, StreamingDataWriterFactory {
+        implements DataWriterFactory {
 
     static TaskWriters of(LedgerlineTable table, CaseInsensitiveStringMap options) {
         Layout layout = table.layout();
@@ -63,11 +62,6 @@ record TaskWriters(
 
     @Override
     public DataWriter<InternalRow> createWriter(int partition, long task) {
-        return new TaskWriter(this);
-    }
-
-    @Override
-    public DataWriter<InternalRow> createWriter(int partition, long task, long epoch) {
         return new TaskWriter(this);
     }
 

@@ -23,9 +23,7 @@ import org.apache.spark.Partition;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
-import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.QueryExecution;
-import org.apache.spark.sql.internal.SessionState;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.apache.spark.util.SizeEstimator;
@@ -109,9 +107,7 @@ class ConnectorTest extends OnSpark {
         createTens(table);
         String merge = "MERGE INTO ledger." + table + " t USING (SELECT 500L id, 1L kg) s ON t.id = s.id " + whenMatched
                 + " WHEN NOT MATCHED THEN INSERT *";
-        SessionState session = ((org.apache.spark.sql.classic.SparkSession) spark).sessionState();
-        QueryExecution loser = session.executePlan(session.sqlParser().parsePlan(merge), CommandExecutionMode.ALL());
-        loser.assertAnalyzed();
+        QueryExecution loser = analyzed(merge);
 
         sql(merge);
         long files = filesOnDisk(table);

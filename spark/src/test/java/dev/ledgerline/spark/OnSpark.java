@@ -19,6 +19,10 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.parser.ParseException;
+import org.apache.spark.sql.execution.CommandExecutionMode;
+import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.internal.SessionState;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
 
@@ -56,6 +60,19 @@ abstract class OnSpark {
 
     static void sql(String... statements) {
         Stream.of(statements).forEach(spark::sql);
+    }
+
+    /** A statement that has loaded its tables and has yet to run, so that a test can race it. */
+    static QueryExecution analyzed(String statement) throws ParseException {
+        SessionState session = ((org.apache.spark.sql.classic.SparkSession) spark).sessionState();
+        QueryExecution waiting =
+                session.executePlan(session.sqlParser().parsePlan(statement), CommandExecutionMode.ALL());
+        waiting.assertAnalyzed();
+        return waiting;
+    }
+
+    static long version(String table) {
+        return client.table(table).describe().version();
     }
 
     /** The rows as JSON, in an order that does not depend on the plan. */
