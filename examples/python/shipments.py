@@ -5,7 +5,10 @@ Needs pyarrow, and a coordinator whose store is a directory on this machine:
     LEDGERLINE_COORDINATOR=http://127.0.0.1:7420 python shipments.py
 """
 
+import datetime
+import decimal
 import json
+import math
 import os
 import time
 import urllib.error
@@ -53,6 +56,37 @@ def create_table() -> Path:
     return Path(json.loads(call("GET", ""))["location"])
 
 
+def bounds(column: pa.ChunkedArray) -> tuple[object, object]:
+    """Returns the least and the greatest value as JSON. None stands for a bound that is unknown, which is safe."""
+    kind = column.type
+    ordered = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_string, pa.types.is_date)
+    if not any(test(kind) for test in ordered):
+        return None, None
+    least, greatest = pc.min(column).as_py(), pc.max(column).as_py()
+    # Arrow passes over NaN, which to Ledgerline is the greatest number.
+    if pa.types.is_floating(kind) and pc.any(pc.is_nan(column)).as_py():
+        greatest = None
+    return as_json(least), as_json(greatest)
+
+
+def as_json(bound: object) -> object:
+    if isinstance(bound, float) and not math.isfinite(bound):
+        return None
+    return str(bound) if isinstance(bound, datetime.date | decimal.Decimal) else bound
+
+
+def statistics(rows: pa.Table) -> dict[str, object]:
+    """Covers the columns that are not nested. A plan never rules a file out by the others."""
+    columns = {field.name: rows[field.name] for field in rows.schema if not pa.types.is_nested(field.type)}
+    ranges = {name: bounds(column) for name, column in columns.items()}
+    return {
+        "numRecords": rows.num_rows,
+        "minValues": {name: least for name, (least, _) in ranges.items() if least is not None},
+        "maxValues": {name: greatest for name, (_, greatest) in ranges.items() if greatest is not None},
+        "nullCount": {name: column.null_count for name, column in columns.items()},
+    }
+
+
 def write_file(folder: Path, rows: pa.Table) -> dict[str, object]:
     """Writes rows durably to a new file, and returns the action that adds it."""
     file = folder / f"part-{uuid.uuid4()}.parquet"
@@ -61,13 +95,7 @@ def write_file(folder: Path, rows: pa.Table) -> dict[str, object]:
         descriptor = os.open(path, os.O_RDONLY)
         os.fsync(descriptor)
         os.close(descriptor)
-    stats = {
-        "numRecords": rows.num_rows,
-        "minValues": {name: pc.min(rows[name]).as_py() for name in rows.column_names},
-        "maxValues": {name: pc.max(rows[name]).as_py() for name in rows.column_names},
-        "nullCount": {name: rows[name].null_count for name in rows.column_names},
-    }
-    return {"add": {"path": file.name, "size": file.stat().st_size, "stats": stats}}
+    return {"add": {"path": file.name, "size": file.stat().st_size, "stats": statistics(rows)}}
 
 
 def commit(actions: list[dict[str, object]]) -> int:
