@@ -13,7 +13,7 @@ Iceberg 1.12's source, and is checked with its client and with Spark against `qu
 | Pages | a cursor kept on the coordinator; a token that says everything | The token: table id, version, filter and a range of paths. Any coordinator serves it, and nothing expires. The list of tokens is held to about 1 MiB by making pages longer, which costs nothing since they are streamed |
 | Residual filter | `true`, which is enough for Spark; the client's filter | The filter. Iceberg's generic reader filters rows by the residual alone, so `true` would give it wrong rows. The cost is a copy in every task |
 | Snapshots | all; the newest only; a window | A window of 100, and 1,000 fetched only when a client asks for an older one. `table@version` reaches the rest |
-| Missing row count | 0; -1 | -1. Spark answers `count(*)` from these counts, and reads the files only if one is negative |
+| Missing row count | 0; -1 | -1. Spark answers `count(*)` from these counts, and reads the files only if one is negative. That misled other clients, so the count now [comes from the footer](pyiceberg.md) |
 
 A plan of 1M files gave its 100 tokens in 49 ms, and a page of 2.8 MB took 0.1 s, over TLS from a 256 MiB process.
 

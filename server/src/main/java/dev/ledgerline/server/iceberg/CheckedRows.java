@@ -1,32 +1,61 @@
 package dev.ledgerline.server.iceberg;
 
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The files of one run that passed {@link FileCheck}, by the columns that each has out of place. Thread-safe. */
+/** The files of one run that passed {@link FileCheck}, and what their footers said. Thread-safe. */
 final class CheckedRows {
-    private static final int BYTES_PER_GROUP = 128;
+    private static final int BYTES_PER_BITMAP = 128;
 
-    private final Map<BitSet, RoaringBitmap> byMisplaced = new HashMap<>();
+    private final Map<ColumnLookup.Gaps, RoaringBitmap> byGaps = new HashMap<>();
+    private final RoaringBitmap counted = new RoaringBitmap();
 
-    /** Nobody changes {@code misplaced} afterwards. */
-    synchronized void add(int row, BitSet misplaced) {
-        byMisplaced.computeIfAbsent(misplaced, columns -> new RoaringBitmap()).add(row);
+    /** For each bit of a record count, the rows that have it set. That takes a few bytes a file, however sparse. */
+    private final List<RoaringBitmap> countBits = new ArrayList<>();
+
+    synchronized void add(int row, ColumnLookup.Gaps gaps) {
+        byGaps.computeIfAbsent(gaps, unused -> new RoaringBitmap()).add(row);
+    }
+
+    /** Comes before {@link #add}, for a file that was committed without its count. */
+    synchronized void addRecordCount(int row, long records) {
+        if (!counted.checkedAdd(row)) {
+            return;
+        }
+        for (int bit = 0; records >>> bit != 0; bit++) {
+            if (bit == countBits.size()) {
+                countBits.add(new RoaringBitmap());
+            }
+            if ((records >>> bit & 1) == 1) {
+                countBits.get(bit).add(row);
+            }
+        }
+    }
+
+    synchronized OptionalLong recordCount(int row) {
+        long records = 0;
+        for (int bit = 0; bit < countBits.size(); bit++) {
+            records |= countBits.get(bit).contains(row) ? 1L << bit : 0;
+        }
+        return counted.contains(row) ? OptionalLong.of(records) : OptionalLong.empty();
     }
 
     synchronized RoaringBitmap unknownAmong(RoaringBitmap rows) {
         RoaringBitmap unknown = rows.clone();
-        byMisplaced.values().forEach(unknown::andNot);
+        byGaps.values().forEach(unknown::andNot);
         return unknown;
     }
 
-    /** The rows whose files have one of these columns out of place. */
-    synchronized RoaringBitmap misplacing(BitSet columns) {
+    synchronized RoaringBitmap having(Predicate<ColumnLookup.Gaps> test) {
         RoaringBitmap rows = new RoaringBitmap();
-        byMisplaced.forEach((misplaced, group) -> {
-            if (misplaced.intersects(columns)) {
+        byGaps.forEach((gaps, group) -> {
+            if (test.test(gaps)) {
                 rows.or(group);
             }
         });
@@ -35,11 +64,14 @@ final class CheckedRows {
 
     /** Returns the bytes that are held afterwards. */
     synchronized long compact() {
-        byMisplaced.values().forEach(RoaringBitmap::runOptimize);
-        return byMisplaced.entrySet().stream()
-                .mapToLong(group -> BYTES_PER_GROUP
-                        + group.getKey().size() / Byte.SIZE
-                        + group.getValue().getLongSizeInBytes())
-                .sum();
+        long bytes =
+                byGaps.keySet().stream().mapToLong(ColumnLookup.Gaps::bytes).sum();
+        for (RoaringBitmap rows : Stream.of(byGaps.values(), List.of(counted), countBits)
+                .flatMap(bitmaps -> bitmaps.stream())
+                .toList()) {
+            rows.runOptimize();
+            bytes += BYTES_PER_BITMAP + rows.getLongSizeInBytes();
+        }
+        return bytes;
     }
 }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,18 @@ final class ColumnLookup {
             Map<String, Expected> fields,
             List<Expected> members) {}
 
+    /**
+     * The positions in the table of the columns that some readers would get wrong in a file. Nobody changes the sets.
+     *
+     * @param misplaced those that a reader by position would
+     * @param absent the partition columns that the file does not hold
+     */
+    record Gaps(BitSet misplaced, BitSet absent) {
+        long bytes() {
+            return ((long) misplaced.size() + absent.size()) / Byte.SIZE;
+        }
+    }
+
     ColumnLookup(TableDefinition table, IcebergSchema schema) {
         DataType type = new DataType.Struct(table.schema());
         row = new Expected(
@@ -62,8 +75,21 @@ final class ColumnLookup {
                 .findFirst();
     }
 
-    /** The positions in the table of the columns that a reader by position would get wrong. Partition columns count, since the Arrow reader takes them from the file. */
-    BitSet misplaced(FileColumn file) {
+    Gaps gaps(FileColumn file) {
+        boolean byId = file.hasIds();
+        BitSet absent = new BitSet();
+        for (int i = 0; i < columns.size(); i++) {
+            Expected column = columns.get(i);
+            Predicate<FileColumn> isIt = stored -> byId
+                    ? Objects.equals(stored.id(), column.id)
+                    : stored.name().equals(column.name);
+            absent.set(i, !column.mustBeFound && file.children().stream().noneMatch(isIt));
+        }
+        return new Gaps(misplaced(file), absent);
+    }
+
+    /** Partition columns count, since the Arrow reader takes them from the file. */
+    private BitSet misplaced(FileColumn file) {
         BitSet misplaced = new BitSet();
         if (file.hasIds()) {
             return misplaced;

@@ -2,9 +2,12 @@ package dev.ledgerline.server.iceberg;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.scan.Selection;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
@@ -15,19 +18,19 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Refuses a page of a plan that holds a file which Iceberg would silently misread, and finds the files which only its
- * readers by position would. A commit never opens a data file, so this is the only place that can know. It reads the footers
- * of planned files alone, which the client is about to open anyway, and remembers those that passed. For one request.
+ * readers by position would, and the record counts that were not committed. A commit never opens a data file, so this is
+ * the only place that can know. It reads the footers of planned files alone, which the client is about to open anyway,
+ * and remembers those that passed. For one request.
  */
 final class FileCheck {
     /** Half of the threads that wait for the store, so that commits keep the others. */
@@ -37,7 +40,9 @@ final class FileCheck {
 
     private final Resources resources;
     private final TableInfo table;
+    private final Reader reader;
     private final ColumnLookup columns;
+    private final FileValues values;
     private final Store ownFolder;
     private final List<Planned> batch = new ArrayList<>();
     private @Nullable Store importedFolder;
@@ -45,54 +50,101 @@ final class FileCheck {
     /** Names the rows of a run that have passed. A new column may claim an id or a name that was harmless before. */
     private record Passed(String tableId, int columns, RunId run) {}
 
-    private record Planned(Store folder, String path, long size, int row, CheckedRows passed) {}
+    private record Planned(Store folder, String path, long size, int row, boolean counted, CheckedRows passed) {}
 
     /** @param table at its newest version, since a client may read any version with the newest columns */
-    FileCheck(Resources resources, TableInfo table) {
+    FileCheck(Resources resources, TableInfo table, Reader reader) {
+        this.reader = reader;
         this.resources = resources;
         this.table = table;
         columns = new ColumnLookup(table.definition(), new IcebergSchema(table.definition()));
+        values = new FileValues(
+                table.definition().partitionColumns().stream().map(Field::type).toList());
         // Opened without the disk cache, which is for metadata.
         ownFolder = Stores.open(table.location());
     }
 
-    /**
-     * Returns the rows among {@code files} that have one of the {@code selected} columns out of place, for each run that
-     * has any. For an unknown reader those are refused too.
-     */
-    Map<RunId, RoaringBitmap> requireReadable(Collection<Selection> files, BitSet selected, Reader reader) {
+    /** @param filtered the columns of the filter, which need not be among the {@code selected} ones */
+    CheckedPage requireReadable(Collection<Selection> files, BitSet selected, BitSet filtered) {
+        Map<RunId, CheckedRows> checked = check(files);
+        if (reader == Reader.PYICEBERG) {
+            requirePartitionValues(files, checked, selected, filtered);
+            return new CheckedPage(checked, Map.of());
+        }
+        Map<RunId, RoaringBitmap> misplaced = new HashMap<>();
+        for (Selection found : having(files, checked, gaps -> gaps.misplaced().intersects(selected))) {
+            if (reader == Reader.UNKNOWN) {
+                throw outOfPlace(found.run().entries(found.rows()));
+            }
+            misplaced
+                    .computeIfAbsent(found.run().ref().id(), id -> new RoaringBitmap())
+                    .or(found.rows());
+        }
+        return new CheckedPage(checked, misplaced);
+    }
+
+    private Map<RunId, CheckedRows> check(Collection<Selection> files) {
         Map<RunId, CheckedRows> checked = new HashMap<>();
-        Set<RunId> grown = new HashSet<>();
+        Map<RunId, CheckedRows> grown = new HashMap<>();
         for (Selection selection : files) {
             RunId run = selection.run().ref().id();
             CheckedRows passed = checked.computeIfAbsent(run, this::knownOf);
             RoaringBitmap unknown = passed.unknownAmong(selection.rows());
             if (!unknown.isEmpty()) {
-                grown.add(run);
-                enqueue(selection.run().entries(unknown), passed);
+                grown.put(run, passed);
+                enqueue(selection.run(), unknown, passed);
             }
         }
         readBatch();
-        Map<RunId, RoaringBitmap> misplaced = new HashMap<>();
-        checked.forEach((run, passed) -> {
-            misplaced.put(run, passed.misplacing(selected));
-            if (grown.contains(run)) {
-                // Of two requests that first meet a run at once one may lose, which only costs a second reading.
-                resources.cache().put(keyOf(run), passed, passed.compact());
-            }
-        });
-        Map<RunId, RoaringBitmap> planned = new HashMap<>();
+        // Of two requests that first meet a run at once one may lose, which only costs a second reading.
+        grown.forEach((run, passed) -> resources.cache().put(keyOf(run), passed, passed.compact()));
+        return checked;
+    }
+
+    private static List<Selection> having(
+            Collection<Selection> files, Map<RunId, CheckedRows> checked, Predicate<ColumnLookup.Gaps> test) {
+        Map<RunId, RoaringBitmap> byRun = new HashMap<>();
+        checked.forEach((run, passed) -> byRun.put(run, passed.having(test)));
+        List<Selection> found = new ArrayList<>();
         for (Selection selection : files) {
-            RunId run = selection.run().ref().id();
-            RoaringBitmap rows = RoaringBitmap.and(selection.rows(), Objects.requireNonNull(misplaced.get(run)));
+            RoaringBitmap rows = RoaringBitmap.and(
+                    selection.rows(),
+                    Objects.requireNonNull(byRun.get(selection.run().ref().id())));
             if (!rows.isEmpty()) {
-                if (reader == Reader.UNKNOWN) {
-                    throw outOfPlace(selection.run().entries(rows));
-                }
-                planned.computeIfAbsent(run, id -> new RoaringBitmap()).or(rows);
+                found.add(new Selection(selection.run(), rows));
             }
         }
-        return planned;
+        return found;
+    }
+
+    private void requirePartitionValues(
+            Collection<Selection> files, Map<RunId, CheckedRows> checked, BitSet selected, BitSet filtered) {
+        List<Field> partitionColumns = table.definition().partitionColumns();
+        for (int i = 0; i < partitionColumns.size(); i++) {
+            int position = table.schema().indexOf(partitionColumns.get(i));
+            if (selected.get(position) || filtered.get(position)) {
+                for (Selection lacking :
+                        having(files, checked, gaps -> gaps.absent().get(position))) {
+                    requireValueArrives(lacking, i, selected.get(position));
+                }
+            }
+        }
+    }
+
+    private void requireValueArrives(Selection files, int partitionColumn, boolean selected) {
+        Field column = table.definition().partitionColumns().get(partitionColumn);
+        Vector partition = values.partitionValues(partitionColumn);
+        for (EntryCursor entry = files.run().entries(files.rows()); entry.advance(); ) {
+            int index = values.seek(files.run(), entry.row());
+            if (!PyIcebergPartitions.arrives(column.type(), partition, index, selected)) {
+                String remedy = PyIcebergPartitions.arrives(column.type(), partition, index, true)
+                        ? "Add it to selected_fields, since the filter names it"
+                        : "Leave it out of the scan and its filter, or write the file's rows anew with 'ledgerline append' and remove it";
+                throw LedgerlineException.badRequest(
+                        "%s/%s does not hold the partition column '%s', and PyIceberg would fill in a wrong value. %s."
+                                .formatted(folderOf(entry).location(), entry.path(), column.name(), remedy));
+            }
+        }
     }
 
     private LedgerlineException outOfPlace(EntryCursor entry) {
@@ -108,9 +160,10 @@ final class FileCheck {
         return (entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder();
     }
 
-    private void enqueue(EntryCursor entry, CheckedRows passed) {
-        while (entry.advance()) {
-            batch.add(new Planned(folderOf(entry), entry.path(), entry.size(), entry.row(), passed));
+    private void enqueue(Run run, RoaringBitmap rows, CheckedRows passed) {
+        for (EntryCursor entry = run.entries(rows); entry.advance(); ) {
+            boolean counted = values.recordCounts().isPresent(values.seek(run, entry.row()));
+            batch.add(new Planned(folderOf(entry), entry.path(), entry.size(), entry.row(), counted, passed));
             if (batch.size() == BATCH_FILES) {
                 readBatch();
             }
@@ -118,23 +171,37 @@ final class FileCheck {
     }
 
     private void readBatch() {
-        resources.cores().forEachBlocking(Math.min(READERS, batch.size()), reader -> {
+        resources.cores().forEachBlocking(Math.min(READERS, batch.size()), first -> {
             FileColumn lastGood = null;
-            BitSet misplaced = new BitSet();
-            for (int i = reader; i < batch.size(); i += READERS) {
+            ColumnLookup.Gaps gaps = null;
+            for (int i = first; i < batch.size(); i += READERS) {
                 Planned file = batch.get(i);
-                FileColumn schema = FooterSchema.of(file.folder, file.path, file.size);
-                if (schema != null) {
-                    if (!schema.equals(lastGood)) {
-                        requireReadable(file, schema);
-                        lastGood = schema;
-                        misplaced = columns.misplaced(schema);
-                    }
-                    file.passed.add(file.row, misplaced);
+                Footer footer = Footer.of(file.folder, file.path, file.size);
+                if (footer == null) {
+                    requireCounted(file);
+                    continue;
                 }
+                if (gaps == null || !footer.schema().equals(lastGood)) {
+                    requireReadable(file, footer.schema());
+                    lastGood = footer.schema();
+                    gaps = columns.gaps(lastGood);
+                }
+                if (!file.counted) {
+                    file.passed.addRecordCount(file.row, footer.records());
+                }
+                file.passed.add(file.row, gaps);
             }
         });
         batch.clear();
+    }
+
+    /** A Java client opens a file whose count is unknown, and so finds the damage itself. PyIceberg adds up the -1. */
+    private void requireCounted(Planned unreadable) {
+        if (!unreadable.counted && reader == Reader.PYICEBERG) {
+            throw LedgerlineException.badRequest(
+                    "%s/%s is missing or is not Parquet, and was committed without numRecords. Put it back, or remove it."
+                            .formatted(unreadable.folder.location(), unreadable.path));
+        }
     }
 
     private void requireReadable(Planned file, FileColumn schema) {

@@ -69,7 +69,9 @@ public final class IcebergCatalog {
 
     private void config(Exchange exchange) {
         Map<String, String> defaults = Map.of("snapshot-loading-mode", "refs");
-        exchange.sendJson(200, Map.of("defaults", defaults, "overrides", Map.of(), "endpoints", endpoints));
+        // PyIceberg would otherwise look for manifests. Java clients are told so with each table.
+        Map<String, String> overrides = Map.of("rest-scan-planning-enabled", "true");
+        exchange.sendJson(200, Map.of("defaults", defaults, "overrides", overrides, "endpoints", endpoints));
     }
 
     private void listNamespaces(Exchange exchange) {
@@ -98,7 +100,10 @@ public final class IcebergCatalog {
                 : TableMetadata.ALL_SNAPSHOTS;
         exchange.runIn(
                 lanes.tasks(),
-                () -> exchange.sendJson(200, TableMetadata.load(ledger.table(name.table()), name.at(), snapshots)));
+                () -> exchange.sendJson(
+                        200,
+                        TableMetadata.load(
+                                ledger.table(name.table()), name.at(), snapshots, Reader.isPyIceberg(exchange))));
     }
 
     private static void requireOurs(@Nullable String namespace) {

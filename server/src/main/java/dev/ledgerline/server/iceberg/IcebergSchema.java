@@ -9,6 +9,8 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's columns in Iceberg's terms.
@@ -61,6 +63,16 @@ final class IcebergSchema {
     /** Has an entry for each field and each member of a list or map, in the table's order. */
     JsonNode nameMapping() {
         return nameMapping;
+    }
+
+    /** Gives the partition columns a value for the files that lack them, where {@code byType} has one. */
+    void setPartitionDefaults(Function<DataType, @Nullable JsonNode> byType) {
+        for (Field column : table.partitionColumns()) {
+            JsonNode value = byType.apply(column.type());
+            if (value != null) {
+                ((ObjectNode) columns.get(table.schema().indexOf(column))).set("initial-default", value);
+            }
+        }
     }
 
     ObjectNode partitionSpec() {

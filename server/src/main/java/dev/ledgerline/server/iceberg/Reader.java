@@ -15,20 +15,31 @@ enum Reader {
     LIKE_SPARK,
 
     /** Has said that it applies the name mapping. */
-    DECLARED;
+    DECLARED,
+
+    /** Applies the name mapping, and needs {@link PyIcebergPartitions}. Polars plans through it too. */
+    PYICEBERG;
 
     static final String HEADER = "Ledgerline-Name-Mapping";
 
     /**
-     * No client names its engine. Spark pins every scan to a snapshot and ignores letter case. Unless told otherwise,
+     * No Java client names its engine. Spark pins every scan to a snapshot and ignores letter case. Unless told otherwise,
      * Flink pins none, and the generic and Arrow readers do neither.
      */
     static Reader of(Exchange exchange, JsonNode request) {
+        if (isPyIceberg(exchange)) {
+            return PYICEBERG;
+        }
         if ("true".equalsIgnoreCase(exchange.header(HEADER))) {
             return DECLARED;
         }
         boolean likeSpark = request.hasNonNull("snapshot-id")
                 && !request.path("case-sensitive").asBoolean(true);
         return likeSpark ? LIKE_SPARK : UNKNOWN;
+    }
+
+    static boolean isPyIceberg(Exchange exchange) {
+        String client = exchange.header("X-Client-Version");
+        return client != null && client.startsWith("PyIceberg");
     }
 }

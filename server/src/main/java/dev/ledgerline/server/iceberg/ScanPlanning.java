@@ -12,7 +12,6 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.condition.Condition;
-import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.scan.HeldCondition;
 import dev.ledgerline.core.scan.Scan;
 import dev.ledgerline.core.scan.Selection;
@@ -36,7 +35,6 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /** Plans scans for Iceberg clients. A short plan comes at once, and a long one as tokens for its pages. */
 record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
@@ -153,15 +151,21 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
         // Before the reply begins, since one that breaks off could not say why.
         Queue<Selection> planned = new ConcurrentLinkedQueue<>();
         ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
-        Map<RunId, RoaringBitmap> misplaced = new FileCheck(resources, newest)
-                .requireReadable(planned, page.selectedAmong(newest.schema().size()), page.reader());
-        boolean withDeletes = page.reader() == Reader.LIKE_SPARK && !misplaced.isEmpty();
+        JsonNode filter = parse(page.filter());
+        CheckedPage checked = new FileCheck(resources, newest, page.reader())
+                .requireReadable(
+                        planned,
+                        page.selectedAmong(newest.schema().size()),
+                        SelectedColumns.inFilter(filter, newest.schema()));
+        boolean withDeletes =
+                page.reader() == Reader.LIKE_SPARK && !checked.misplaced().isEmpty();
         TaskFormat format = new TaskFormat(
                 fields,
                 view.definition(),
                 newest.location(),
-                Residual.of(parse(page.filter()), view.definition()),
-                misplaced,
+                Residual.of(filter, view.definition()),
+                page.reader(),
+                checked,
                 withDeletes ? EmptyDeletes.provide(table, newest) : null);
         return ledger.planner().scan(view.files(), condition, page.range(), format);
     }

@@ -2,6 +2,7 @@ package dev.ledgerline.server.iceberg;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.schema.Field;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedSet;
@@ -13,11 +14,26 @@ final class SelectedColumns {
 
     /** @param select the request's list of dotted names. Without one, every column is read */
     static BitSet of(JsonNode select, List<Field> columns) {
-        SortedSet<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        List<String> names = new ArrayList<>();
         select.forEach(name -> names.add(name.asText()));
+        return named(
+                names.isEmpty() || names.contains("*")
+                        ? columns.stream().map(Field::name).toList()
+                        : names,
+                columns);
+    }
+
+    /** Those that a filter names, as PyIceberg spells it. */
+    static BitSet inFilter(JsonNode filter, List<Field> columns) {
+        return named(filter.findValuesAsText("term"), columns);
+    }
+
+    private static BitSet named(List<String> dottedNames, List<Field> columns) {
+        SortedSet<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        names.addAll(dottedNames);
         BitSet selected = new BitSet();
         for (int i = 0; i < columns.size(); i++) {
-            selected.set(i, names.isEmpty() || isAmong(columns.get(i).name(), names));
+            selected.set(i, isAmong(columns.get(i).name(), names));
         }
         return selected;
     }

@@ -33,18 +33,23 @@ final class TableMetadata {
     private final IcebergSchema schema;
     private final SortedSet<Integer> schemaIds = new TreeSet<>();
 
-    private TableMetadata(Table table, TableInfo info) {
+    private TableMetadata(Table table, TableInfo info, boolean forPyIceberg) {
         this.table = table;
         this.info = info;
         this.schema = new IcebergSchema(info.definition());
+        if (forPyIceberg) {
+            schema.setPartitionDefaults(PyIcebergPartitions::defaultOf);
+        }
     }
 
     /** The reply to "load table", with at most {@code snapshots} versions up to the one asked for. */
-    static ObjectNode load(Table table, At at, int snapshots) {
+    static ObjectNode load(Table table, At at, int snapshots, boolean forPyIceberg) {
         TableInfo info = table.describe(at);
         ObjectNode reply = JsonNodeFactory.instance.objectNode();
         reply.put("metadata-location", locationOf(info));
-        reply.set("metadata", new TableMetadata(table, info).metadata(table.history(info.version() + 1, snapshots)));
+        reply.set(
+                "metadata",
+                new TableMetadata(table, info, forPyIceberg).metadata(table.history(info.version() + 1, snapshots)));
         reply.putObject("config").put("scan-planning-mode", "server");
         return reply;
     }
@@ -57,7 +62,7 @@ final class TableMetadata {
     static void provideFile(Table table, TableInfo info, Store folder) {
         String name = FOLDER + fileOf(info);
         if (folder.size(name) < 0) {
-            ObjectNode metadata = new TableMetadata(table, info).metadata(table.history(info.version() + 1, 1));
+            ObjectNode metadata = new TableMetadata(table, info, false).metadata(table.history(info.version() + 1, 1));
             folder.create(name, ByteBuffer.wrap(Json.toBytes(metadata)));
         }
     }

@@ -8,25 +8,17 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.RowSizes;
-import dev.ledgerline.core.action.ValueCodec;
-import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.LongVector;
-import dev.ledgerline.core.run.Part;
 import dev.ledgerline.core.run.RowBatch;
-import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.run.StreamId;
-import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.scan.PlanFormat;
 import dev.ledgerline.core.scan.Selection;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Writes files as Iceberg's file scan tasks. Chunks are encoded in parallel and sent in any order, so each task starts
@@ -48,9 +40,6 @@ final class TaskFormat implements PlanFormat {
     private static final byte[] FILE_END = literal("]}");
     private static final byte[] PARTITION = literal(",\"partition\":[");
 
-    /** Iceberg's mark for a count that is not known. Engines then read the file to count its rows. */
-    private static final long UNKNOWN_COUNT = -1;
-
     /** A scan allows for a shorter one when it sizes its chunks. */
     private static final int LONG_RESIDUAL_BYTES = 150;
 
@@ -59,22 +48,24 @@ final class TaskFormat implements PlanFormat {
     private final byte[] ownFolder;
     private final byte[] importedFolder;
     private final byte[] end;
-    private final Map<RunId, RoaringBitmap> misplaced;
+    private final Reader reader;
+    private final CheckedPage checked;
     private final boolean withDeletes;
 
     /**
      * @param fields those of the reply that precede the tasks, each followed by a comma
-     * @param misplaced the files that a reader by position would misread
-     * @param deletes the delete file that those come with. Without one, they come with empty key metadata
+     * @param deletes the delete file that misplaced files come with. Without one, they come with empty key metadata
      */
     TaskFormat(
             String fields,
             TableDefinition table,
             String location,
             String residual,
-            Map<RunId, RoaringBitmap> misplaced,
+            Reader reader,
+            CheckedPage checked,
             @Nullable JsonNode deletes) {
-        this.misplaced = misplaced;
+        this.reader = reader;
+        this.checked = checked;
         this.withDeletes = deletes != null;
         this.header =
                 "{" + fields + (withDeletes ? "\"delete-files\":[" + deletes + "]," : "") + "\"file-scan-tasks\":[";
@@ -113,59 +104,42 @@ final class TaskFormat implements PlanFormat {
     private final class TaskEncoder implements Encoder {
         private final JsonBuffer out = new JsonBuffer(16 << 10);
         private final JsonBuffer fullPath = new JsonBuffer(256);
-        private final BlockReader blocks = new BlockReader();
-        private final LongVector recordCounts = new LongVector();
-        private final List<Vector> partitionValues = partitionTypes.stream()
-                .map(type -> ValueCodec.of(type).kind().newVector())
-                .toList();
-
-        /** The rows of the run that the vectors hold. */
-        private int blockStart;
-
-        private int blockEnd;
+        private final FileValues values = new FileValues(partitionTypes);
 
         @Override
         public ByteBuffer encode(List<Selection> files) {
             out.clear();
             for (Selection selection : files) {
-                blockEnd = 0;
-                RoaringBitmap withheld = misplaced.get(selection.run().ref().id());
                 for (EntryCursor entry = selection.run().entries(selection.rows()); entry.advance(); ) {
-                    if (entry.row() >= blockEnd) {
-                        readBlockOf(selection.run(), entry.row());
-                    }
-                    write(entry, entry.row() - blockStart, withheld != null && withheld.contains(entry.row()));
+                    write(selection.run().ref().id(), entry, values.seek(selection.run(), entry.row()));
                 }
             }
             return out.view();
         }
 
-        private void readBlockOf(Run run, int row) {
-            Part part = run.part(run.partOf(row));
-            int block = part.blockOf(row);
-            blockStart = part.blockFirstRow(block);
-            blockEnd = blockStart + part.blockRows(block);
-            blocks.readRecordCounts(part, block, recordCounts);
-            for (int column = 0; column < partitionValues.size(); column++) {
-                Vector values = partitionValues.get(column);
-                blocks.read(part, StreamId.partition(column, values.kind()), block, values);
-            }
-        }
-
-        private void write(EntryCursor entry, int row, boolean withheld) {
+        private void write(RunId run, EntryCursor entry, int index) {
+            boolean withheld = checked.isMisplaced(run, entry.row());
+            LongVector counts = values.recordCounts();
             fullPath.clear();
             fullPath.raw((entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder)
                     .raw(entry.pathBytes(), 0, entry.pathLength());
             out.raw(START).string(fullPath.array(), 0, fullPath.size());
             out.raw(SIZE).number(entry.size());
-            out.raw(RECORDS).number(recordCounts.isPresent(row) ? recordCounts.get(row) : UNKNOWN_COUNT);
+            out.raw(RECORDS)
+                    .number(counts.isPresent(index) ? counts.get(index) : checked.recordCount(run, entry.row()));
             if (withheld && !withDeletes) {
                 out.raw(NOT_FOR_GENERIC_READER);
             }
             out.raw(PARTITION);
-            for (int column = 0; column < partitionValues.size(); column++) {
-                IcebergValues.write(
-                        partitionTypes.get(column), partitionValues.get(column), row, column == 0 ? out : out.raw(','));
+            for (int column = 0; column < partitionTypes.size(); column++) {
+                if (column > 0) {
+                    out.raw(',');
+                }
+                if (reader == Reader.PYICEBERG) {
+                    PyIcebergPartitions.write(partitionTypes.get(column), values.partitionValues(column), index, out);
+                } else {
+                    IcebergValues.write(partitionTypes.get(column), values.partitionValues(column), index, out);
+                }
             }
             out.raw(FILE_END);
             if (withheld && withDeletes) {

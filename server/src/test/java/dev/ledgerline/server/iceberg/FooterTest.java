@@ -24,17 +24,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FooterSchemaTest {
+class FooterTest {
     @TempDir
     private Path folder;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4_000})
-    void theSchemaIsFoundWhateverSizeWasCommitted(int columns) throws IOException {
+    void theSchemaAndTheCountAreFoundWhateverSizeWasCommitted(int columns) throws IOException {
         byte[] file = file(columns);
         for (long size : new long[] {file.length, 0, 20, file.length + 1L, Long.MAX_VALUE}) {
-            FileColumn schema = read(file, size);
-            assertThat(schema.children())
+            Footer footer = read(file, size);
+            assertThat(footer.records()).isEqualTo(5_000_000_000L);
+            assertThat(footer.schema().children())
                     .hasSize(columns)
                     .last()
                     .isEqualTo(new FileColumn("c" + columns, columns, List.of()));
@@ -59,14 +60,13 @@ class FooterSchemaTest {
             unreadable += read(file, file.length) == null ? 1 : 0;
         }
         assertThat(unreadable).isPositive();
-        assertThat(FooterSchema.of(Stores.open(folder.toString()), "absent", 100))
-                .isNull();
+        assertThat(Footer.of(Stores.open(folder.toString()), "absent", 100)).isNull();
     }
 
-    private FileColumn read(byte[] file, long statedSize) throws IOException {
+    private Footer read(byte[] file, long statedSize) throws IOException {
         Files.write(folder.resolve("file"), file);
         Store store = Stores.open(folder.toString());
-        return FooterSchema.of(store, "file", statedSize);
+        return Footer.of(store, "file", statedSize);
     }
 
     private static byte[] file(int columns) throws IOException {
@@ -75,7 +75,7 @@ class FooterSchemaTest {
             schema.add(new SchemaElement("c" + id).setField_id(id));
         }
         ByteArrayOutputStream footer = new ByteArrayOutputStream();
-        Util.writeFileMetaData(new FileMetaData(1, schema, 0, List.of()), footer);
+        Util.writeFileMetaData(new FileMetaData(1, schema, 5_000_000_000L, List.of()), footer);
         byte[] magic = "PAR1".getBytes(StandardCharsets.US_ASCII);
         return ByteBuffer.allocate(footer.size() + 12)
                 .order(ByteOrder.LITTLE_ENDIAN)

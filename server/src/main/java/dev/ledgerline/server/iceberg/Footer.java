@@ -20,10 +20,10 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 import shaded.parquet.org.apache.thrift.transport.TTransportException;
 
 /**
- * Reads the schema at the start of a Parquet footer, and none of the row groups after it. Parquet's own reader would
- * allocate whatever a damaged footer asks for, so this one takes the elements one by one.
+ * The start of a Parquet footer, without the row groups after it. Parquet's own reader would allocate whatever a damaged
+ * footer asks for, so this one takes the elements one by one.
  */
-final class FooterSchema {
+record Footer(FileColumn schema, long records) {
     /** Holds most footers whole, so that they cost one request. */
     private static final int FIRST_READ_BYTES = 16 << 10;
 
@@ -32,34 +32,34 @@ final class FooterSchema {
     private static final int TRAILER_BYTES = 8;
     private static final ByteBuffer MAGIC = ByteBuffer.wrap("PAR1".getBytes(StandardCharsets.US_ASCII));
     private static final short SCHEMA_FIELD = 2;
+    private static final short RECORDS_FIELD = 3;
 
     /** Thrift's own names for these are not in Parquet's copy of it. */
     private static final byte STOP_TYPE = 0;
 
+    private static final byte LONG_TYPE = 10;
     private static final byte LIST_TYPE = 15;
 
     static {
         TProtocolUtil.setMaxSkipDepth(DEEPEST);
     }
 
-    private FooterSchema() {}
-
     /**
      * Null if the file is absent or is no Parquet, which every client finds out for itself.
      *
      * @param statedSize saves a request when it is right. Clients do not all rely on it, so it may be wrong
      */
-    static @Nullable FileColumn of(Store store, String name, long statedSize) {
+    static @Nullable Footer of(Store store, String name, long statedSize) {
         try {
-            FileColumn schema = endingAt(store, name, statedSize);
-            long size = schema == null ? store.size(name) : statedSize;
-            return size == statedSize ? schema : endingAt(store, name, size);
+            Footer footer = endingAt(store, name, statedSize);
+            long size = footer == null ? store.size(name) : statedSize;
+            return size == statedSize ? footer : endingAt(store, name, size);
         } finally {
             store.distrust(name);
         }
     }
 
-    private static @Nullable FileColumn endingAt(Store store, String name, long size) {
+    private static @Nullable Footer endingAt(Store store, String name, long size) {
         if (size < TRAILER_BYTES) {
             return null;
         }
@@ -79,7 +79,7 @@ final class FooterSchema {
         }
     }
 
-    private static FileColumn ofLongFooter(Store store, String name, long offset, int length) throws TException {
+    private static Footer ofLongFooter(Store store, String name, long offset, int length) throws TException {
         byte[] start = new byte[Math.min(length, LONGEST_SCHEMA_BYTES)];
         store.read(name, offset, start, 0, start.length);
         try {
@@ -93,26 +93,34 @@ final class FooterSchema {
         }
     }
 
-    private static FileColumn parse(ByteArrayInputStream footer) throws TException {
+    private static Footer parse(ByteArrayInputStream footer) throws TException {
         int bytes = footer.available();
         try {
-            return root(new TCompactProtocol(new TIOStreamTransport(footer), bytes, bytes));
+            return read(new TCompactProtocol(new TIOStreamTransport(footer), bytes, bytes));
         } catch (RuntimeException unchecked) {
             // Thrift does not check every length that it reads.
             throw new TException(unchecked);
         }
     }
 
-    private static FileColumn root(TProtocol thrift) throws TException {
+    private static Footer read(TProtocol thrift) throws TException {
+        FileColumn schema = null;
+        long records = -1;
         thrift.readStructBegin();
-        for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
-            if (field.id == SCHEMA_FIELD && field.type == LIST_TYPE) {
+        while (schema == null || records < 0) {
+            TField field = thrift.readFieldBegin();
+            if (field.type == STOP_TYPE) {
+                throw new TException("The footer lacks its schema or its number of rows.");
+            } else if (field.id == SCHEMA_FIELD && field.type == LIST_TYPE) {
                 thrift.readListBegin();
-                return node(thrift, 0);
+                schema = node(thrift, 0);
+            } else if (field.id == RECORDS_FIELD && field.type == LONG_TYPE) {
+                records = thrift.readI64();
+            } else {
+                TProtocolUtil.skip(thrift, field.type);
             }
-            TProtocolUtil.skip(thrift, field.type);
         }
-        throw new TException("The footer has no schema.");
+        return new Footer(schema, records);
     }
 
     private static FileColumn node(TProtocol thrift, int depth) throws TException {

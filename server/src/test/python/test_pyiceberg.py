@@ -1,0 +1,155 @@
+"""Stock PyIceberg and Polars get the right rows, or an error. PythonTest runs this against a coordinator."""
+
+import json
+import os
+import unittest
+import urllib.request
+import uuid
+from datetime import UTC, date, datetime
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyiceberg.catalog import load_catalog
+from pyiceberg.exceptions import BadRequestError
+from pyiceberg.expressions import BooleanExpression
+from pyiceberg.table import Table
+
+COORDINATOR = os.environ["LEDGERLINE_COORDINATOR"]
+
+# For each type of partition column: Arrow's, the values that PyIceberg can be told, and those that it cannot.
+PARTITIONS: dict[str, tuple[pa.DataType, list[object], list[object]]] = {
+    "boolean": (pa.bool_(), [True, False], [None]),
+    "byte": (pa.int8(), [-7, 0], [None]),
+    "long": (pa.int64(), [9007199254740993, 0], [None]),
+    "float": (pa.float32(), [1.5, None], [0.0]),
+    "double": (pa.float64(), [0.1, None], [0.0]),
+    "date": (pa.date32(), [date(2026, 12, 1), date(1969, 12, 31), None], [date(1970, 1, 1)]),
+    "timestamp": (pa.timestamp("us", "UTC"), [datetime(2026, 12, 1, 8, 0, 0, 1, UTC), None], []),
+    "timestamp_ntz": (pa.timestamp("us"), [datetime(2026, 12, 1, 8), None], [datetime(1970, 1, 1)]),
+    "string": (pa.string(), ["Gdańsk", "0", None], []),
+    "decimal(5,2)": (pa.decimal128(5, 2), [None], [Decimal("1.50")]),
+    "binary": (pa.binary(), [None], [b"ab"]),
+}
+
+
+def call(method: str, route: str, body: object = None) -> dict[str, Any]:
+    data = None if body is None else json.dumps(body).encode()
+    with urllib.request.urlopen(urllib.request.Request(f"{COORDINATOR}/v1/tables/{route}", data, method=method)) as got:
+        return dict(json.load(got))
+
+
+def text_of(value: object) -> str | None:
+    if isinstance(value, bool):
+        return json.dumps(value)
+    return value.decode() if isinstance(value, bytes) else None if value is None else str(value)
+
+
+def equal(column: str, value: object) -> BooleanExpression:
+    term = {"type": "is-null"} if value is None else {"type": "eq", "value": value}
+    return BooleanExpression.model_validate({"term": column, **term})
+
+
+class Fixture:
+    """A table whose files are committed without statistics."""
+
+    def __init__(self, columns: dict[str, object], partition_by: list[str]) -> None:
+        self.name = "t" + uuid.uuid4().hex
+        schema = [{"name": name, "type": kind} for name, kind in columns.items()]
+        call("PUT", self.name, {"schema": schema, "partitionBy": partition_by})
+        self.folder = Path(call("GET", self.name)["location"])
+
+    def add(self, rows: pa.Table, **partition: object) -> Path:
+        file = self.folder / f"{uuid.uuid4()}.parquet"
+        pq.write_table(rows, file)
+        values = {name: text_of(value) for name, value in partition.items()}
+        action = {"path": file.name, "size": file.stat().st_size, "partitionValues": values}
+        call("POST", self.name + "/commits", {"add": action})
+        return file
+
+    def load(self) -> Table:
+        return load_catalog("ledger", uri=COORDINATOR + "/iceberg").load_table("default." + self.name)
+
+
+class PyIcebergTest(unittest.TestCase):
+    def test_files_without_a_committed_count_are_counted(self) -> None:
+        table = Fixture({"id": "long"}, [])
+        for rows in (100, 0, 10):
+            table.add(pa.table({"id": pa.array(range(rows), pa.int64())}))
+
+        for _ in ("footers are read", "footers are remembered"):
+            self.assertEqual(table.load().scan().count(), 110)
+            self.assertEqual(table.load().scan(row_filter="id < 5").count(), 10)
+            self.assertEqual(pl.scan_iceberg(table.load()).select(pl.len()).collect().item(), 110)
+
+    def test_a_file_that_cannot_be_counted_is_refused(self) -> None:
+        table = Fixture({"id": "long"}, [])
+        file = table.add(pa.table({"id": [1]}))
+        file.unlink()
+
+        with self.assertRaisesRegex(BadRequestError, file.name):
+            table.load().scan().count()
+
+    def test_structs_and_columns_in_another_order_are_read_by_name(self) -> None:
+        box = {"type": "struct", "fields": [{"name": "w", "type": "long"}]}
+        table = Fixture({"id": "long", "kg": "long", "box": box}, [])
+        table.add(pa.table({"kg": [7], "box": [{"w": 3}], "id": [1]}))
+
+        self.assertEqual(table.load().scan().to_arrow().to_pylist(), [{"id": 1, "kg": 7, "box": {"w": 3}}])
+
+    def test_every_partition_value_is_read_from_a_file_that_holds_it(self) -> None:
+        for kind, (arrow_type, told, untold) in PARTITIONS.items():
+            with self.subTest(kind):
+                table = Fixture({"part": kind, "id": "long"}, ["part"])
+                for index, value in enumerate(told + untold):
+                    table.add(pa.table({"part": pa.array([value], arrow_type), "id": [index]}), part=value)
+                self.assert_partitions(table.load(), told + untold)
+
+    def test_a_partition_value_that_a_file_lacks_is_filled_in_or_refused(self) -> None:
+        for kind, (_, told, untold) in PARTITIONS.items():
+            with self.subTest(kind):
+                table = Fixture({"part": kind, "id": "long"}, ["part"])
+                for index, value in enumerate(told):
+                    table.add(pa.table({"id": [index]}), part=value)
+                self.assert_partitions(table.load(), told)
+
+                for value in untold:
+                    table.add(pa.table({"id": [len(told)]}), part=value)
+                    with self.assertRaisesRegex(BadRequestError, "does not hold the partition column 'part'"):
+                        table.load().scan(row_filter=equal("part", value)).to_arrow()
+                others = table.load().scan(selected_fields=("id",)).to_arrow()
+                self.assertEqual(len(others), len(told + untold))
+
+    def assert_partitions(self, table: Table, values: list[object]) -> None:
+        rows = [{"part": value, "id": index} for index, value in enumerate(values)]
+        self.assertEqual(table.scan().to_arrow().sort_by("id").to_pylist(), rows)
+        self.assertEqual(pl.scan_iceberg(table, reader_override="pyiceberg").collect().sort("id").to_dicts(), rows)
+        for row in rows:
+            self.assertEqual(table.scan(row_filter=equal("part", row["part"])).to_arrow().to_pylist(), [row])
+
+    def test_a_filter_on_a_column_that_is_neither_selected_nor_in_the_file_is_refused(self) -> None:
+        table = Fixture({"id": "long", "day": "date", "port": "string"}, ["day", "port"])
+        table.add(pa.table({"id": [1]}), day=date(2026, 12, 1), port=None)
+
+        with self.assertRaisesRegex(BadRequestError, "Add it to selected_fields"):
+            table.load().scan("day = '2026-12-01'", ("id",)).to_arrow()
+        self.assertEqual(len(table.load().scan("day = '2026-12-01' AND port IS NULL", ("id", "day")).to_arrow()), 1)
+
+    def test_polars_own_reader_never_takes_a_null_partition_for_a_value(self) -> None:
+        numbered = pa.schema([pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})])
+        for kind, (_, told, _) in PARTITIONS.items():
+            for value in told:
+                with self.subTest(kind, value=value):
+                    table = Fixture({"id": "long", "part": kind}, ["part"])
+                    table.add(pa.table({"id": [1]}, numbered), part=value)
+                    try:
+                        self.assertEqual(pl.scan_iceberg(table.load()).collect().rows(), [(1, value)])
+                    except pl.exceptions.ComputeError:
+                        self.assertIsNone(value)
+
+
+if __name__ == "__main__":
+    unittest.main()
