@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +11,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import org.apache.spark.api.java.function.VoidFunction2;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.streaming.DataStreamWriter;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +42,22 @@ class NewColumnsTest extends OnSpark {
                         "{\"id\":1,\"note\":\"x\",\"box\":{\"w\":1}}",
                         "{\"id\":2,\"note\":\"x\",\"box\":{\"w\":2}}");
         assertThat(paths("evolved", "box.w = 3 AND id > 0")).isEmpty();
+    }
+
+    @Test
+    void aStreamEvolvesItsTableFromForeachBatch() throws Exception {
+        sql("CREATE TABLE ledger.batches AS SELECT 1 id");
+        VoidFunction2<Dataset<Row>, Long> insertNew = (batch, epoch) -> batch.as("s")
+                .mergeInto("ledger.batches", expr("s.id = batches.id"))
+                .whenNotMatched()
+                .insertAll()
+                .withSchemaEvolution()
+                .merge();
+
+        oneRow("2 id", "'x' note").foreachBatch(insertNew).start().awaitTermination();
+
+        assertThat(rows("SELECT * FROM ledger.batches")).containsExactly("{\"id\":1}", "{\"id\":2,\"note\":\"x\"}");
+        assertThat(client.table("batches").history(null, 1).get(0).operation()).isEqualTo("merge");
     }
 
     @Test
@@ -158,18 +179,18 @@ class NewColumnsTest extends OnSpark {
         assertThat(version("unfit")).isZero();
     }
 
-    /** Streams one row. */
     private static void stream(String table, String... columns) throws Exception {
+        oneRow(columns).queryName(table).toTable("ledger." + table).awaitTermination();
+    }
+
+    private static DataStreamWriter<Row> oneRow(String... columns) throws IOException {
         Path source = Files.createTempDirectory(FOLDER, "source");
         Files.writeString(source.resolve("0.txt"), "a line\n");
-        spark.readStream()
+        return spark.readStream()
                 .text(source.toString())
                 .selectExpr(columns)
                 .writeStream()
-                .queryName(table)
                 .option("checkpointLocation", source + "-checkpoint")
-                .trigger(Trigger.AvailableNow())
-                .toTable("ledger." + table)
-                .awaitTermination();
+                .trigger(Trigger.AvailableNow());
     }
 }

@@ -57,6 +57,7 @@ final class PyIcebergPartitions {
         if (values instanceof DoubleVector numbers) {
             return selected && numbers.get(row) != 0 && !Double.isNaN(numbers.get(row));
         }
-        return values instanceof LongVector numbers && numbers.get(row) == 0 ? hasDefault : selected;
+        boolean isZero = values instanceof LongVector numbers && numbers.get(row) == 0;
+        return isZero ? hasDefault : selected;
     }
 }
