@@ -35,7 +35,6 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
         CommitResult result;
         try {
             result = table.client()
-                    .withId(table.id())
                     .commitForResult(Actions.handle(change.toBytes()), effect.stateIn(options.withAuthor(author)));
         } catch (Refusal refusal) {
             // After any other failure the commit may yet land, and would need its files.
