@@ -22,7 +22,8 @@ public final class ClusterOptions {
     @Option(
             names = "--launcher",
             paramLabel = "SCRIPT",
-            description = "The `ledgerline` script of another build, to run the coordinators and to write a new table.")
+            description =
+                    "The `ledgerline` script of another build, to run the coordinators and to write a new table. An older format needs --upload.")
     private @Nullable Path launcher;
 
     @Option(
