@@ -78,6 +78,19 @@ final class Bucket {
      * @param content gives the same bytes every time
      */
     boolean putIfAbsent(String key, long length, Supplier<InputStream> content) {
+        return putIfAbsent(key, length, content, new Attempts("create", location(key), length));
+    }
+
+    /** Fails unless its first attempt creates the object, since one that went unanswered may land at any time. */
+    void putOnce(String key, long length, Supplier<InputStream> content) {
+        Attempts attempts = new Attempts("create", location(key), length);
+        if (!putIfAbsent(key, length, content, attempts) || attempts.isRetry()) {
+            throw new StoreException(
+                    "Could not create " + location(key) + " at the first attempt. Try again with a new name.");
+        }
+    }
+
+    private boolean putIfAbsent(String key, long length, Supplier<InputStream> content, Attempts attempts) {
         if (length > LARGEST_PUT_BYTES) {
             throw LedgerlineException.tooLarge(
                     "%s would have %s, but one S3 object may have 5 GB here. Write smaller files."
@@ -87,7 +100,6 @@ final class Bucket {
         String md5 = md5Of(key, content);
         RequestBody body = RequestBody.fromContentProvider(
                 ContentStreamProvider.fromInputStreamSupplier(content), length, "application/octet-stream");
-        Attempts attempts = new Attempts("create", location(key), length);
         return attempts.run(timeout -> {
             try {
                 client.putObject(

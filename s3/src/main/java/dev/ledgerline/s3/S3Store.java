@@ -51,6 +51,11 @@ final class S3Store implements Store {
     }
 
     @Override
+    public void createOnce(String name, ByteBuffer content) {
+        bucket.putOnce(Names.checked(name), content.remaining(), () -> ContentStream.of(content));
+    }
+
+    @Override
     public Upload upload(String name) {
         return new S3Upload(bucket, Names.checked(name), cache);
     }

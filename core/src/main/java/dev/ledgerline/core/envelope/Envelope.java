@@ -25,6 +25,7 @@ public enum Envelope {
     COMPACTION('C'),
     USE('U'),
     WITNESS('W'),
+    MARKER('K'),
     /** Not stored: a request or reply between coordinators. */
     MESSAGE('M');
 

@@ -17,8 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** One thing that happened to a table. Only {@link Created} and {@link Commit} have a version. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 public sealed interface Entry {
-    /** A coordinator became the sequencer. Its slot is never deleted, so that its predecessor always runs into it. */
-    record Fence(long term, String address) implements Entry {}
+    /**
+     * A coordinator is becoming the sequencer. Its slot is never deleted, so that its predecessor always runs into it.
+     *
+     * @param marked whether the term has a marker, by which reads can take the sequencer's word for the end of the log
+     * @param wide whether this term or an earlier one may have several slots in flight, so that a takeover fences as many
+     */
+    record Fence(long term, String address, boolean marked, boolean wide) implements Entry {}
 
     /** The sequencer stopped, and the next one need not wait for it. */
     record Resigned() implements Entry {}

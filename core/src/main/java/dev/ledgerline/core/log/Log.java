@@ -9,10 +9,13 @@ import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -20,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and creates one table's slots, and keeps the floor below which they may be gone. Thread-safe. */
 public final class Log {
+    /** The most slots that a sequencer has in flight, and so the number that its successor fences. Part of the format. */
+    public static final int MAX_IN_FLIGHT = 8;
+
     private static final String SLOTS = "log/";
+    private static final String MARKERS = "terms/";
     private static final String FLOORS = "floor/";
     private static final int SLOTS_PER_FOLDER = 4096;
     private static final int MAX_READ_AHEAD = 16;
@@ -31,8 +38,6 @@ public final class Log {
 
     /** When the oldest read began that no answer from the store has followed. */
     private final AtomicReference<@Nullable Long> unansweredSinceNanos = new AtomicReference<>();
-
-    private volatile long roundTripNanos = Duration.ofMillis(50).toNanos();
 
     private record CacheKey(Log log, long slot) {}
 
@@ -45,9 +50,27 @@ public final class Log {
         return SLOTS + Ordinals.ascending(slot / SLOTS_PER_FOLDER) + "/" + Ordinals.ascending(slot);
     }
 
-    /** Whether any slot after {@code slot} exists. */
+    /** Whether a later slot shows that the one after {@code slot} was written. Others may just have overtaken it. */
     public boolean continuesAfter(long slot) {
-        return !list(slot + 1, 1).isEmpty();
+        return list(slot + 1, MAX_IN_FLIGHT + 1).stream()
+                .map(this::read)
+                .anyMatch(later -> later != null && later.lastConfirmed() > slot);
+    }
+
+    /** Whether a slot is void, judged by the slots before it, back to {@code first} at most. */
+    public boolean isVoid(Slot slot, long first) {
+        long from = Math.max(first, slot.lastConfirmed() + 1);
+        if (slot.isFence() || from >= slot.number()) {
+            return false;
+        }
+        AtomicBoolean fenced = new AtomicBoolean();
+        resources.cores().forEachBlocking((int) (slot.number() - from), i -> {
+            Slot earlier = read(from + i);
+            if (earlier != null && earlier.isFence()) {
+                fenced.set(true);
+            }
+        });
+        return fenced.get();
     }
 
     /** The numbers of up to {@code limit} existing slots, from {@code first} on. */
@@ -91,18 +114,6 @@ public final class Log {
         return since != null && resources.platform().nanoTime() - since > period.toNanos();
     }
 
-    /** Reads the first slot, which is small and never deleted, to learn whether the store answers and how fast. */
-    public void sound() {
-        long startNanos = resources.platform().nanoTime();
-        IoClass.LOG.run(() -> watched(() -> Optional.ofNullable(store.read(nameOf(0)))));
-        roundTripNanos = Math.min(resources.platform().nanoTime() - startNanos, roundTripNanos * 5 / 4 + 100_000);
-    }
-
-    /** About the least that a request to the store has lately taken. */
-    public Duration roundTrip() {
-        return Duration.ofNanos(roundTripNanos);
-    }
-
     /** Reads a slot that is known to have been written. */
     public Slot require(long number) {
         Slot slot = read(number);
@@ -126,18 +137,19 @@ public final class Log {
     }
 
     /**
-     * Hands {@code reader} the slots from {@code first} up to one that is absent, and returns how many there were.
+     * Hands {@code reader} the slots from {@code first} up to one that is absent.
      *
      * <p>A remote store is asked for a listing first. A reader that asked for slots in turn would chase a busy log
      * without reaching its end, and on some servers a read of the absent slot holds up the write that fills it.
      */
-    public long readToEnd(long first, Consumer<Slot> reader) {
+    public void readToEnd(long first, Consumer<Slot> reader) {
         Predicate<Slot> all = slot -> {
             reader.accept(slot);
             return true;
         };
         if (!store.isRemote()) {
-            return readInRounds(first, Long.MAX_VALUE - 1, true, all) - first;
+            readInRounds(first, Long.MAX_VALUE - 1, true, all);
+            return;
         }
         for (long next = first; ; ) {
             long from = next;
@@ -145,7 +157,7 @@ public final class Log {
             long last = listed.isEmpty() ? from - 1 : listed.get(listed.size() - 1);
             next = readInRounds(from, last, true, all);
             if (next <= last || listed.size() < LISTED_SLOTS) {
-                return next - first;
+                return;
             }
         }
     }
@@ -175,19 +187,42 @@ public final class Log {
     }
 
     /**
-     * The first slot from {@code low} to {@code high} whose {@code key} is at least {@code target}, or
-     * {@code high + 1}. Keys rise about evenly, so every other probe is an interpolation.
+     * The first slot from {@code first} to {@code last} after which {@code key} is at least {@code target}, or
+     * {@code last + 1}. That is never a void slot.
      */
-    public long search(long low, long high, ToLongFunction<Slot> key, long target) {
-        long lowKey = key.applyAsLong(require(low));
-        long highKey = key.applyAsLong(require(high));
+    public long search(long first, long last, ToLongFunction<Slot> key, long target) {
+        // A void slot's key can only be too high, so it misleads only by being the result.
+        for (long low = first; low <= last; ) {
+            long found = interpolate(low, last, number -> key.applyAsLong(dated(number, first)), target);
+            if (found > last || !isVoid(require(found), first)) {
+                return found;
+            }
+            low = found + 1;
+        }
+        return last + 1;
+    }
+
+    /** The slot, or for a fence that does not know what it follows, the last slot before it that does. */
+    private Slot dated(long number, long first) {
+        Slot slot = require(number);
+        while (slot.number() > first
+                && (slot.isFence() ? slot.unconfirmed() > 0 : slot.number() < number && isVoid(slot, first))) {
+            slot = require(slot.number() - 1);
+        }
+        return slot;
+    }
+
+    /** Keys rise about evenly, so every other probe is an interpolation. */
+    private static long interpolate(long low, long high, LongUnaryOperator key, long target) {
+        long lowKey = key.applyAsLong(low);
+        long highKey = key.applyAsLong(high);
         if (lowKey >= target || highKey < target) {
             return lowKey >= target ? low : high + 1;
         }
-        for (boolean interpolate = true; high - low > 1; interpolate = !interpolate) {
-            double share = interpolate ? (target - 0.5 - (double) lowKey) / (double) (highKey - lowKey) : 0.5;
+        for (boolean guess = true; high - low > 1; guess = !guess) {
+            double share = guess ? (target - 0.5 - (double) lowKey) / (double) (highKey - lowKey) : 0.5;
             long probe = Math.max(low + 1, Math.min(high - 1, low + (long) (share * (double) (high - low))));
-            long probeKey = key.applyAsLong(require(probe));
+            long probeKey = key.applyAsLong(probe);
             if (probeKey >= target) {
                 high = probe;
                 highKey = probeKey;
@@ -231,9 +266,32 @@ public final class Log {
         }
     }
 
-    /** A slot can be visible before it is durable. Its predecessors always are, or it would not have been written. */
-    public void makeDurable(long slot) {
-        store.makeDurable(nameOf(slot));
+    /** A slot can be visible before it is durable, and so can those that it records as unconfirmed. */
+    public void makeDurable(Slot last) {
+        for (long slot = last.lastConfirmed() + 1; slot <= last.number(); slot++) {
+            store.makeDurable(nameOf(slot));
+        }
+    }
+
+    /**
+     * Creates the marker of a term.
+     *
+     * @throws StoreException if it may yet be created later, even after its deletion, so that the term is of no use
+     */
+    public void createMarker(long term) {
+        IoClass.LOG.run(() -> store.createOnce(markerOf(term), ByteBuffer.wrap(Envelope.MARKER.seal(term))));
+    }
+
+    public boolean hasMarker(long term) {
+        return watched(() -> IoClass.LOG.call(() -> store.read(markerOf(term)) != null));
+    }
+
+    public void deleteMarker(long term) {
+        IoClass.LOG.run(() -> store.delete(List.of(markerOf(term))));
+    }
+
+    private static String markerOf(long term) {
+        return MARKERS + HexFormat.of().toHexDigits(term);
     }
 
     /** The first slot that cleanup is sure not to have touched. */

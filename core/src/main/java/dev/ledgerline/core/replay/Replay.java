@@ -10,8 +10,11 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over the log from a known state. Not thread-safe.
@@ -39,9 +42,12 @@ public final class Replay {
 
     /** Applies every slot there is, and makes sure that no power cut can take the last one back. */
     public TableState toEnd() {
-        if (log.readToEnd(state.slot() + 1, slot -> apply(slot, Long.MAX_VALUE)) > 0) {
-            log.makeDurable(state.slot());
-        }
+        AtomicReference<@Nullable Slot> last = new AtomicReference<>();
+        log.readToEnd(state.slot() + 1, slot -> {
+            apply(slot, Long.MAX_VALUE);
+            last.set(slot);
+        });
+        Optional.ofNullable(last.get()).ifPresent(log::makeDurable);
         return state;
     }
 

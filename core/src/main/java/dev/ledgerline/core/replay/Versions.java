@@ -98,10 +98,15 @@ public final class Versions {
         if (after >= last) {
             return;
         }
-        AtomicLong next = new AtomicLong(slotOf(head, after + 1).number());
+        Slot first = slotOf(head, after + 1);
+        AtomicLong next = new AtomicLong(first.number());
+        AtomicLong term = new AtomicLong(first.term());
         AtomicLong reached = new AtomicLong(after);
         log.readFrom(next.get(), head.slot(), slot -> {
-            for (Entry.Commit commit : slot.commits()) {
+            if (slot.isFence()) {
+                term.set(slot.term());
+            }
+            for (Entry.Commit commit : slot.isVoidAfter(term.get()) ? List.<Entry.Commit>of() : slot.commits()) {
                 if (commit.version() == reached.get() + 1 && commit.version() <= last) {
                     reached.set(reader.test(commit) ? commit.version() : last);
                 }
@@ -118,10 +123,12 @@ public final class Versions {
     private long newestAt(TableState head, long timeMillis) {
         long first = head.firstSlot();
         long later = log.search(first, head.slot(), Slot::timeMillis, timeMillis + 1);
-        long version = later == first ? -1 : log.require(later - 1).version();
-        for (Entry.Commit commit : later > head.slot()
-                ? List.<Entry.Commit>of()
-                : log.require(later).commits()) {
+        if (later > head.slot()) {
+            return head.version();
+        }
+        Slot slot = log.require(later);
+        long version = later == first ? -1 : slot.versionBefore();
+        for (Entry.Commit commit : slot.commits()) {
             version = commit.timeMillis() <= timeMillis ? commit.version() : version;
         }
         return version;

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ final class Combiner<W extends Combiner.Waiter> {
     private final Runnable round;
     private final Lock turn;
     private final Deque<W> queue = new ConcurrentLinkedDeque<>();
-    private final Deque<W> riders = new ConcurrentLinkedDeque<>();
+
     /** Guarded by {@link #turn}. */
     private List<Waiter> served = new ArrayList<>();
 
@@ -30,13 +29,9 @@ final class Combiner<W extends Combiner.Waiter> {
         private final Semaphore wakeUp = new Semaphore(0);
         private @Nullable RuntimeException failure;
         private volatile boolean settled;
-
-        final void fail(RuntimeException cause) {
-            failure = cause;
-        }
     }
 
-    /** Each {@code round} must {@link #poll} at least one waiter and {@link #serve} all that it polls. */
+    /** Each {@code round} must {@link #takeAll take all} waiters and {@link #serve} them. */
     Combiner(Platform platform, Runnable round) {
         this.platform = platform;
         this.round = round;
@@ -48,58 +43,21 @@ final class Combiner<W extends Combiner.Waiter> {
      *
      * @return false if that took too long
      */
-    boolean await(W item, boolean first) {
-        if (first) {
-            queue.addFirst(item);
-        } else {
-            queue.addLast(item);
-        }
-        return await(item, Turns.PATIENCE, () -> true, round);
-    }
-
-    /**
-     * Waits to be served by a round that others need, or runs {@code ownRound} if nobody else waits. That one must
-     * serve all {@linkplain #takeRiders riders}.
-     *
-     * @return false if that took longer than {@code patience}
-     */
-    boolean ride(W item, Duration patience, Runnable ownRound) {
-        riders.addLast(item);
-        if (await(item, patience, queue::isEmpty, ownRound)) {
-            return true;
-        }
-        riders.remove(item);
-        wakeNext();
-        return false;
-    }
-
-    List<W> takeRiders() {
-        return drain(riders);
-    }
-
-    List<W> takeAll() {
-        return drain(queue);
-    }
-
-    private List<W> drain(Deque<W> waiting) {
-        List<W> taken = new ArrayList<>();
-        for (W waiter = waiting.poll(); waiter != null; waiter = waiting.poll()) {
-            taken.add(waiter);
-        }
-        return taken;
-    }
-
-    private boolean await(Waiter waiter, Duration patience, BooleanSupplier mayRun, Runnable work) {
-        long deadline = platform.nanoTime() + patience.toNanos();
+    boolean await(W item) {
+        Waiter waiter = item;
+        queue.add(item);
+        long deadline = platform.nanoTime() + Turns.PATIENCE.toNanos();
         while (!waiter.settled) {
-            if (mayRun.getAsBoolean() && turn.tryLock()) {
+            if (turn.tryLock()) {
                 withTurn(() -> {
                     if (!waiter.settled) {
-                        work.run();
+                        round.run();
                     }
                 });
             } else if (!platform.acquire(waiter.wakeUp, Duration.ofNanos(deadline - platform.nanoTime()))
                     && !waiter.settled) {
+                queue.remove(item);
+                wakeNext();
                 return false;
             }
         }
@@ -109,11 +67,12 @@ final class Combiner<W extends Combiner.Waiter> {
         return true;
     }
 
-    /** Returns false if a round has taken the waiter already. */
-    boolean withdraw(W waiter) {
-        boolean withdrawn = queue.remove(waiter);
-        wakeNext();
-        return withdrawn;
+    List<W> takeAll() {
+        List<W> taken = new ArrayList<>();
+        for (W waiter = queue.poll(); waiter != null; waiter = queue.poll()) {
+            taken.add(waiter);
+        }
+        return taken;
     }
 
     /** Runs {@code work} between two rounds. */
@@ -122,17 +81,8 @@ final class Combiner<W extends Combiner.Waiter> {
         withTurn(work);
     }
 
-    @Nullable
-    W poll() {
-        return queue.poll();
-    }
-
-    void putBack(W waiter) {
-        queue.addFirst(waiter);
-    }
-
     /**
-     * Runs {@code work}, which may add to {@code group}, and then releases the group, with its failure if it fails.
+     * Runs {@code work} and then releases the group, with its failure if it fails.
      *
      * @param cutShort what the group hears if an {@link Error} ends the work
      */
@@ -148,7 +98,7 @@ final class Combiner<W extends Combiner.Waiter> {
         } finally {
             failure = ended ? failure : cutShort.get();
             for (Waiter waiter : group) {
-                waiter.failure = failure == null ? waiter.failure : failure;
+                waiter.failure = failure;
                 waiter.settled = true;
                 served.add(waiter);
             }
@@ -170,7 +120,7 @@ final class Combiner<W extends Combiner.Waiter> {
 
     private void wakeNext() {
         Waiter next = queue.peek();
-        next = next == null ? riders.peek() : next;
+
         if (next != null) {
             next.wakeUp.release();
         }

@@ -2,60 +2,33 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Slot;
-import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.replay.Replay;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds the end of a remote log by asking its sequencer, and answers that question for others. Whenever it gets no
- * answer in several times the usual wait, the store is probed instead. Thread-safe.
- */
+/** Asks a table's sequencer for its last confirmed slots, and answers that question for others. Thread-safe. */
 public final class Feed {
     /** Well below what a message between coordinators may hold. */
     private static final long MAX_RECENT_BYTES = 2 << 20;
 
-    /** A read that waited for the question before its own would wait for up to four writes instead of two. */
-    private static final int QUESTIONS_AT_ONCE = 3;
-    /** What a question asks for while an earlier one is still to bring the slots before. */
-    private static final int SLOTS_AFTER_ANOTHER = 2;
-
-    private static final Duration LEAST_PATIENCE = Duration.ofMillis(30);
-    /** The proof takes up to two writes, and a write is slower than a read. */
-    private static final int PATIENCE_IN_ROUND_TRIPS = 6;
-    /** The slowest sound answers take about twice the mean, and giving up costs a probe on top of the wait. */
-    private static final int PATIENCE_IN_ANSWERS = 4;
-
-    private static final Duration MOST_PATIENCE = Duration.ofMillis(500);
+    /** The answer comes from memory, so this is longer than a collection or a wait for a core. */
+    private static final Duration PATIENCE = Duration.ofMillis(250);
 
     private final TableLog table;
     private final Head head;
-    private final Platform platform;
     private final Line line;
     private final LongSupplier spareBytes;
-    private final List<Combiner<Reader>> groups;
-    private final AtomicInteger asked = new AtomicInteger();
-    /** Gets a permit when the latest question has been dealt with. */
-    private final AtomicReference<Semaphore> latest = new AtomicReference<>(new Semaphore(1));
+    private final Combiner<Reader> readers;
 
     /** The sequencer that last gave no answer in time. Reads do not wait for it again until it has given one. */
     private volatile Entry.@Nullable Fence missed;
-
-    /** A running mean, which only patience rests on. */
-    private volatile long answerNanos;
 
     /** Reaches {@link #answer} in another process. */
     public interface Line {
@@ -63,116 +36,98 @@ public final class Feed {
         byte[] ask(String address, Question question, Duration patience);
     }
 
-    /** To the sequencer of {@code term}: where the log ends, and the last {@code most} of the slots {@code after}. */
-    public record Question(long term, long after, int most) {}
+    /** To the sequencer of {@code term}: its last confirmed slot, and the slots {@code after} up to that. */
+    public record Question(long term, long after) {}
 
     private static final class Reader extends Combiner.Waiter {
-        OptionalLong last = OptionalLong.empty();
+        Entry.@Nullable Fence asked;
+        long last = -1;
     }
 
     private Feed(TableLog table, Line line, LongSupplier spareBytes) {
         this.table = table;
         this.head = table.head();
-        this.platform = table.storage().platform();
         this.line = line;
         this.spareBytes = spareBytes;
-        this.groups = IntStream.range(0, QUESTIONS_AT_ONCE)
-                .mapToObj(group -> new Combiner<Reader>(platform, () -> askForAll(group)))
-                .toList();
+        this.readers = new Combiner<>(table.storage().platform(), this::askForAll);
     }
 
     /** Puts a feed in front of the probes of {@code table}. It may keep {@code spareBytes} of slots for followers. */
     public static Feed attach(TableLog table, Line line, LongSupplier spareBytes) {
         Feed feed = new Feed(table, line, spareBytes);
-        table.head().prefer(feed::lastSlot);
+        table.head().askSequencerWith(feed::lastSlot);
         return feed;
     }
 
-    /** Tells a follower what comes after its slot. Returns no bytes unless this process leads in that term. */
+    /** Tells a follower what comes after its slot, from memory. Returns no bytes unless this process leads in that term. */
     public byte[] answer(Question question) {
-        TableState known = head.peek();
-        if (!head.leads(known) || !known.isSequencedBy(question.term())) {
+        Sequencer sequencer = table.leadership().sequencer();
+        if (sequencer == null || sequencer.term() != question.term()) {
             return new byte[0];
         }
-        RecentSlots recent = table.sequencer().recent();
+        RecentSlots recent = sequencer.recent();
         recent.keepAtMost(Math.min(MAX_RECENT_BYTES, spareBytes.getAsLong()));
-        OptionalLong last = table.sequencer().lastSlot(MOST_PATIENCE);
-        if (last.isEmpty()) {
-            return new byte[0];
-        }
-        long after = Math.max(question.after(), last.getAsLong() - question.most());
-        return new SlotBatch(last.getAsLong(), recent.endingAt(last.getAsLong(), after)).encode();
+        long last = head.lastSlot();
+        return new SlotBatch(last, recent.endingAt(last, question.after())).encode();
     }
 
     /** For background work: asks a sequencer that reads have given up on. */
     public void retry() {
         TableState known = head.peek();
-        if (known.sequencer() != null && !isWorthAsking(known)) {
-            find(known, MOST_PATIENCE);
+        Entry.Fence sequencer = known.sequencer();
+        if (sequencer != null && sequencer.equals(missed) && head.marker().isInForce(sequencer)) {
+            ask(known);
         }
     }
 
-    private OptionalLong lastSlot() {
-        TableState known = head.peek();
-        if (!table.storage().store().isRemote() || !isWorthAsking(known)) {
-            return OptionalLong.empty();
-        } else if (head.leads(known)) {
-            return find(known, patience());
+    /** The last slot that the sequencer as of {@code at} had confirmed at some moment during this call, or -1. */
+    private long lastSlot(TableState at) {
+        Entry.Fence sequencer = Objects.requireNonNull(at.sequencer());
+        if (sequencer.equals(missed)) {
+            return -1;
+        } else if (!sequencer.equals(head.peek().sequencer())) {
+            // A probe has run ahead of this process's state, and wants only the number.
+            return ask(at);
         }
         Reader reader = new Reader();
-        // The group that is next in turn is free, or else has the oldest question.
-        Combiner<Reader> readers = groups.get(Math.floorMod(asked.get(), QUESTIONS_AT_ONCE));
-        if (!readers.await(reader, false)) {
-            readers.withdraw(reader);
+        if (!readers.await(reader)) {
             throw Turns.tooLong("catching up with the log");
         }
-        return reader.last;
+        return sequencer.equals(reader.asked) ? reader.last : -1;
     }
 
-    private void askForAll(int group) {
-        asked.incrementAndGet();
-        Combiner<Reader> readers = groups.get(group);
+    private void askForAll() {
         List<Reader> waiting = readers.takeAll();
         readers.serve(waiting, Head::failedToRead, () -> {
             TableState known = head.peek();
-            OptionalLong last = isWorthAsking(known) ? find(known, patience()) : OptionalLong.empty();
-            waiting.forEach(reader -> reader.last = last);
+            long last = known.sequencer() == null || known.sequencer().equals(missed) ? -1 : ask(known);
+            for (Reader reader : waiting) {
+                reader.asked = known.sequencer();
+                reader.last = last;
+            }
         });
     }
 
-    /** Answers are applied in the order of their questions, so that each slot is sent and applied about once. */
-    private OptionalLong ask(TableState known, Duration patience) {
+    private long ask(TableState known) {
         Entry.Fence sequencer = Objects.requireNonNull(known.sequencer());
-        Semaphore done = new Semaphore(0);
-        try {
-            Semaphore earlier = Objects.requireNonNull(latest.getAndSet(done));
-            boolean alone = earlier.tryAcquire();
-            Question question =
-                    new Question(sequencer.term(), head.peek().slot(), alone ? Integer.MAX_VALUE : SLOTS_AFTER_ANOTHER);
-            byte[] answer = line.ask(sequencer.address(), question, patience);
-            if (!alone && answer.length > 0) {
-                platform.acquire(earlier, MOST_PATIENCE);
-            }
-            return follow(head.peek(), answer);
-        } finally {
-            done.release();
-        }
+        byte[] answer = line.ask(sequencer.address(), new Question(sequencer.term(), known.slot()), PATIENCE);
+        long last = answer.length == 0 ? -1 : follow(sequencer, answer);
+        missed = last < 0 ? sequencer : null;
+        return last;
     }
 
-    private OptionalLong follow(TableState known, byte[] answer) {
-        if (answer.length == 0) {
-            return OptionalLong.empty();
-        }
+    private long follow(Entry.Fence sequencer, byte[] answer) {
         try {
             SlotBatch batch = SlotBatch.decode(answer);
-            TableState next = replay(known, batch);
+            TableState known = head.peek();
+            TableState next = sequencer.equals(known.sequencer()) ? replay(known, batch) : known;
             // Once cleanup is to pass this process, it starts again from a root, as it would after a probe.
-            if (next.upkeep().cleanup().floorSlot() <= known.slot()) {
-                head.install(known, next);
+            if (next.slot() > known.slot() && next.upkeep().cleanup().floorSlot() <= known.slot()) {
+                head.offer(known, next);
             }
-            return OptionalLong.of(batch.last());
+            return batch.last();
         } catch (CorruptException e) {
-            return OptionalLong.empty();
+            return -1;
         }
     }
 
@@ -192,27 +147,5 @@ public final class Feed {
             number++;
         }
         return replay.state();
-    }
-
-    private Duration patience() {
-        long nanos = Math.max(
-                PATIENCE_IN_ROUND_TRIPS * table.log().roundTrip().toNanos(), PATIENCE_IN_ANSWERS * answerNanos);
-        return Collections.min(List.of(MOST_PATIENCE, LEAST_PATIENCE.plusNanos(nanos)));
-    }
-
-    private boolean isWorthAsking(TableState known) {
-        return known.sequencer() != null && !known.sequencer().equals(missed);
-    }
-
-    private OptionalLong find(TableState known, Duration patience) {
-        long startNanos = platform.nanoTime();
-        OptionalLong last = head.leads(known) ? table.sequencer().lastSlot(patience) : ask(known, patience);
-        if (last.isPresent()) {
-            long tookNanos = Math.min(platform.nanoTime() - startNanos, MOST_PATIENCE.toNanos());
-            long meanNanos = answerNanos;
-            answerNanos = meanNanos + (tookNanos - meanNanos) / 8;
-        }
-        missed = last.isPresent() ? null : known.sequencer();
-        return last;
     }
 }

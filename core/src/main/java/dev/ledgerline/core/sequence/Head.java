@@ -1,8 +1,11 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.replay.Replay;
@@ -14,38 +17,56 @@ import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The newest state of one table that this process knows. Thread-safe. */
+/**
+ * The newest state of one table that this process may serve. It never holds a slot that a later read, anywhere, could
+ * lack. Thread-safe.
+ */
 public final class Head {
     private static final Logger LOG = LoggerFactory.getLogger(Head.class);
 
+    /** A sequencer that has more to write confirms a slot with its next, well within this. */
+    private static final Duration QUIET = Duration.ofMillis(200);
+
+    private static final Duration LOOKS_APART = Duration.ofMillis(20);
+
     private final Storage storage;
+    private final Platform platform;
     private final Log log;
     private final History history;
+    private final Leadership leadership;
+    private final Marker marker;
     private final Combiner<Probe> probes;
     private final AtomicReference<TableState> state = new AtomicReference<>(TableState.BLANK);
-    private volatile @Nullable Long ownTerm;
-    private volatile long lastSlotSent = -1;
+
+    /** The last slot that this process has confirmed or may have served. A rebuild can leave the state behind it. */
+    private final AtomicLong lastSlot = new AtomicLong(-1);
+
     private volatile long movedNanos;
-    private volatile Supplier<OptionalLong> shortcut = OptionalLong::empty;
+    private volatile ToLongFunction<TableState> sequencersWord = known -> -1;
 
     /** One caller's wait for a probe. */
     private static final class Probe extends Combiner.Waiter {
         TableState found = TableState.BLANK;
     }
 
-    public Head(Storage storage, Log log, History history) {
+    Head(Storage storage, Log log, History history, Leadership leadership) {
         this.storage = storage;
+        this.platform = storage.platform();
         this.log = log;
         this.history = history;
-        this.probes = new Combiner<>(storage.platform(), this::runProbe);
+        this.leadership = leadership;
+        this.marker = new Marker(log, platform);
+        this.probes = new Combiner<>(platform, this::runProbe);
     }
 
     /** A true state of the table, but maybe an old one. No answer may rest on it. */
@@ -53,37 +74,80 @@ public final class Head {
         return Objects.requireNonNull(state.get());
     }
 
-    /** A state that holds every slot that was in the log when this call began. */
+    /** A state that holds every slot that was acknowledged or served, by anyone, before this call began. */
     public TableState current() {
-        OptionalLong last = Trace.get(Phase.PROOF, shortcut);
+        return ahead(Function.identity());
+    }
+
+    /**
+     * Runs {@code work} on the {@linkplain #current current} state, without waiting for the proof that it is. If the
+     * proof fails, the result or failure is dropped and the work runs again, so it must tell nobody what it sees.
+     */
+    public <T> T ahead(Function<TableState, T> work) {
         TableState known = peek();
-        return last.isPresent() && known.slot() >= last.getAsLong() ? known : probe();
+        Entry.Fence term = known.sequencer();
+        if (term != null && marker.isInForce(term)) {
+            Marker.Proof proof = marker.beginProof(term);
+            try {
+                long last =
+                        leads(known) ? lastSlot.get() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
+                TableState likely = peek();
+                if (last >= 0 && likely.slot() >= last) {
+                    Supplier<T> outcome = outcomeOf(work, likely);
+                    if (Trace.get(Phase.PROOF, proof::await)) {
+                        return outcome.get();
+                    }
+                }
+            } finally {
+                proof.cancel();
+            }
+        }
+        return work.apply(probe());
     }
 
-    /** Has {@link #current} try {@code lastSlot} first, which gives the log's last slot as of its call, or nothing. */
-    void prefer(Supplier<OptionalLong> lastSlot) {
-        shortcut = lastSlot;
+    private static <T> Supplier<T> outcomeOf(Function<TableState, T> work, TableState state) {
+        try {
+            T result = work.apply(state);
+            return () -> result;
+        } catch (LedgerlineException e) {
+            return () -> {
+                throw e;
+            };
+        }
     }
 
-    /** Like {@link #current}, from the store alone. Callers that wait together share a probe. */
+    /** Has reads ask {@code word}, which catches up with the sequencer and gives its last slot, or else -1. */
+    void askSequencerWith(ToLongFunction<TableState> word) {
+        sequencersWord = word;
+    }
+
+    /** Like {@link #current}, without resting on a marker. Callers that wait together share a probe. */
     public TableState probe() {
         Probe probe = new Probe();
-        if (!Trace.get(Phase.PROOF, () -> probes.await(probe, false))) {
-            probes.withdraw(probe);
+        if (!Trace.get(Phase.PROOF, () -> probes.await(probe))) {
             throw Turns.tooLong("catching up with the log");
         }
         return probe.found;
     }
 
+    /** The state at the end of the log. It may be ahead of the sequencer, so only a takeover may rest on it. */
+    public TableState look() {
+        TableState known = peek();
+        TableState end = readToEnd(known);
+        if (end.slot() > known.slot() && isServable(end)) {
+            offer(known, end);
+        }
+        return end;
+    }
+
     /** How long ago this process last learned of a new slot. */
     public Duration sinceLastMove() {
-        return Duration.ofNanos(storage.platform().nanoTime() - movedNanos);
+        return Duration.ofNanos(platform.nanoTime() - movedNanos);
     }
 
     /** Whether this process was the sequencer as of {@code at}. */
     public boolean leads(TableState at) {
-        Long term = ownTerm;
-        return term != null && at.isSequencedBy(term);
+        return leadership.leads(at);
     }
 
     /**
@@ -92,7 +156,6 @@ public final class Head {
      * @return false, with nothing changed, if the table cannot do without one of them
      */
     public boolean rebuild(Set<RunId> damaged) {
-
         TableState rebuilt;
         try {
             rebuilt = history.newest(peek().upkeep().damaged(), damaged);
@@ -112,31 +175,22 @@ public final class Head {
         replace(history.newest(List.of(), Set.of()));
     }
 
-    /** Notes a slot of the sequencer's own before it is sent to the store. */
-    void sending(long slot) {
-        lastSlotSent = slot;
+    Marker marker() {
+        return marker;
     }
 
-    /** Whether this process leads as of {@code at} and has sent no later slot. If so, the next is absent or a fence. */
-    boolean isOwnLastSlot(TableState at) {
-        return leads(at) && at.slot() >= lastSlotSent;
+    long lastSlot() {
+        return lastSlot.get();
     }
 
-    void lead(long term) {
-        ownTerm = term;
-    }
-
-    /** Takes the sequencer's word for a slot that it has made durable. Otherwise the next probe finds the slot. */
-    void install(TableState before, TableState after) {
-        advance(before, after);
-    }
-
-    private boolean advance(TableState before, TableState after) {
+    /** Takes slots that their sequencer has confirmed. If the state has moved meanwhile, the next probe finds them. */
+    boolean offer(TableState before, TableState after) {
+        lastSlot.accumulateAndGet(after.slot(), Math::max);
         if (!state.compareAndSet(before, after)) {
             return false;
         }
         if (after.slot() != before.slot()) {
-            movedNanos = storage.platform().nanoTime();
+            movedNanos = platform.nanoTime();
         }
         // A busy log would otherwise push all else out of the cache, and through the old generation of the heap.
         if (after.merges().isEmpty() || !leads(after)) {
@@ -147,6 +201,8 @@ public final class Head {
 
     /** {@code next} may be a few slots behind the state that it replaces, which the next probe makes up for. */
     private void replace(TableState next) {
+        makeServable(next);
+        lastSlot.accumulateAndGet(next.slot(), Math::max);
         probes.alone("catching up with the log", () -> state.set(next));
     }
 
@@ -166,14 +222,17 @@ public final class Head {
     private void catchUp() {
         while (true) {
             TableState known = peek();
-            TableState next = known.slot() < 0 ? null : follow(known);
-            if (next == null) {
-                next = history.newest(known.upkeep().damaged(), Set.of());
-            }
-            if (advance(known, next) || peek().slot() >= next.slot()) {
+            TableState next = readToEnd(known);
+            makeServable(next);
+            if (offer(known, next) || peek().slot() >= next.slot()) {
                 return;
             }
         }
+    }
+
+    private TableState readToEnd(TableState known) {
+        TableState next = known.slot() < 0 ? null : follow(known);
+        return next == null ? history.newest(known.upkeep().damaged(), Set.of()) : next;
     }
 
     /** Returns null if cleanup or damage means that the log cannot be followed from {@code known}. */
@@ -183,10 +242,47 @@ public final class Head {
             // An absent slot may be one that cleanup freed, and a present one a late write into it. Neither can be if
             // the floor, read afterwards, is still behind. A sequencer need not ask: the slot after its last is either
             // unwritten or a fence, and fences are never deleted.
-            return (leads(known) && isOwnLastSlot(next)) || log.floor() <= known.slot() ? next : null;
+            Sequencer own = leadership.sequencer();
+            boolean isOwnEnd = own != null && known.isSequencedBy(own.term()) && own.hasSentNothingAfter(next);
+            return isOwnEnd || log.floor() <= known.slot() ? next : null;
         } catch (CorruptException e) {
             LOG.warn("{} Loading {} again.", e.detail(), storage.store().location());
             return null;
         }
+    }
+
+    /** Whether no read that takes the sequencer's word can fall behind {@code found}, as far as that is plain to see. */
+    private boolean isServable(TableState found) {
+        if (!marker.isInForce(found.sequencer()) || found.slot() <= lastSlot.get() || leads(found)) {
+            return true;
+        }
+        // Before a term's first write, all that there is to serve came from terms whose markers are gone.
+        Slot last = log.read(found.slot());
+        return last != null && (last.isFence() || !found.isSequencedBy(last.term()));
+    }
+
+    /** Waits until the sequencer is known to have confirmed the last slot of {@code found}, or else ends its word. */
+    private void makeServable(TableState found) {
+        List<Long> later = List.of();
+        long quietSinceNanos = platform.nanoTime();
+        while (!isServable(found) && sequencersWord.applyAsLong(found) < found.slot()) {
+            List<Long> listed = log.list(found.slot() + 1, 2 * Log.MAX_IN_FLIGHT);
+            Slot newest = listed.isEmpty() ? null : log.read(listed.get(listed.size() - 1));
+            if (newest != null && newest.lastConfirmed() >= found.slot()) {
+                // If another term wrote it, the marker is gone.
+                return;
+            } else if (!listed.equals(later)) {
+                later = listed;
+                quietSinceNanos = platform.nanoTime();
+            } else if (platform.nanoTime() - quietSinceNanos >= QUIET.toNanos() || isLongIdle(found)) {
+                marker.revoke(found.sequencer());
+                return;
+            }
+            platform.sleep(LOOKS_APART);
+        }
+    }
+
+    private boolean isLongIdle(TableState found) {
+        return platform.nowMillis() - found.timeMillis() > 10 * QUIET.toMillis();
     }
 }

@@ -62,7 +62,7 @@ public interface Proposal {
         };
     }
 
-    /** Whether this must come first in its slot, so that its draft holds only what is durable. */
+    /** Whether this must come first in its slot, with none in flight, so that its draft holds only what is durable. */
     default boolean opensSlot() {
         return false;
     }

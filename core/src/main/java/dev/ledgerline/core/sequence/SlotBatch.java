@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * A sequencer's answer to a follower. Each slot has a checksum of its own.
  *
- * @param last the log's last slot at some moment after the question arrived
+ * @param last its last confirmed slot at some moment after the question arrived
  * @param slots the stored bytes of none or more slots, up to that one
  */
 record SlotBatch(long last, List<byte[]> slots) {

@@ -10,12 +10,14 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The parts that read and write one table's log, wired together.
  *
+ * @param term the one term that work on this log may write in; null for work that writes nothing itself
  * @param pin null for background work, which serves whichever table has the name
  */
 public record TableLog(
@@ -26,31 +28,65 @@ public record TableLog(
         History history,
         Versions versions,
         Head head,
-        Sequencer sequencer,
+        Leadership leadership,
+        Takeover takeover,
+        @Nullable Sequencer term,
         @Nullable TablePin pin) {
     public static TableLog open(Store root, String name, Resources resources) {
         Storage storage = Storage.of(root, name, resources);
         Log log = new Log(storage);
         Roots roots = new Roots(storage);
         History history = new History(storage, log, roots);
-        Head head = new Head(storage, log, history);
+        Leadership leadership = new Leadership();
+        Head head = new Head(storage, log, history, leadership);
         Versions versions = new Versions(log, new RetentionClock(storage.store(), resources.platform()));
         return new TableLog(
-                name, storage, log, roots, history, versions, head, new Sequencer(storage, log, head), null);
+                name,
+                storage,
+                log,
+                roots,
+                history,
+                versions,
+                head,
+                leadership,
+                new Takeover(storage, log, head, leadership),
+                null,
+                null);
     }
 
     /** The same log as one request sees it. */
     public TableLog pinned(TablePin to) {
-        return new TableLog(name, storage, log, roots, history, versions, head, sequencer, to);
+        return new TableLog(name, storage, log, roots, history, versions, head, leadership, takeover, term, to);
+    }
+
+    /** The same log, whose writes are refused once that term has ended, even if this process leads again by then. */
+    public TableLog inTerm(Sequencer sequencer) {
+        return new TableLog(name, storage, log, roots, history, versions, head, leadership, takeover, sequencer, pin);
+    }
+
+    public Sequencer sequencer() {
+        return Objects.requireNonNull(term, "only work within a term writes to the log");
     }
 
     /** The newest state of the table, which must exist. */
     public TableState current() {
-        TableState state = head.current().requireTable(name);
+        return ahead(Function.identity());
+    }
+
+    /** Runs {@code work} on the newest state, which it may meet {@linkplain Head#ahead before that is proven}. */
+    public <T> T ahead(Function<TableState, T> work) {
+        record Result<T>(String tableId, T value) {}
+        Result<T> result = head.ahead(state -> {
+            String id = state.requireTable(name).id();
+            if (pin != null) {
+                pin.check(id);
+            }
+            return new Result<>(id, work.apply(state));
+        });
         if (pin != null) {
-            pin.require(state.id());
+            pin.require(result.tableId());
         }
-        return state;
+        return result.value();
     }
 
     /** Refuses a write that was meant for a table that has been dropped. */

@@ -29,7 +29,13 @@ public final class TablePin {
 
     /** Pins this table, or throws {@code not_found} if another is pinned. */
     public void require(String tableId) {
-        if (!id.compareAndSet(null, tableId) && !allows(tableId)) {
+        id.compareAndSet(null, tableId);
+        check(tableId);
+    }
+
+    /** Throws {@code not_found} if another table is pinned. */
+    public void check(String tableId) {
+        if (!allows(tableId)) {
             throw LedgerlineException.notFound(
                     "The table " + name + " with the id " + id.get() + " was dropped. Another table has its name now.");
         }

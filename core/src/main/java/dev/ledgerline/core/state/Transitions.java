@@ -59,7 +59,11 @@ public final class Transitions {
 
     /** Applies {@code slot}, which follows {@code state}, but no commit after {@code lastVersion}. */
     public TableState apply(TableState state, Slot slot, long lastVersion) {
-        if (slot.versionBefore() != state.version()) {
+        if (!slot.isFence() && !state.isSequencedBy(slot.term())) {
+            // It is void: it was in flight when a fence ended its term.
+            return state.inNextSlot();
+        }
+        if (slot.versionBefore() != state.version() && !(slot.isFence() && slot.unconfirmed() > 0)) {
             throw new CorruptException(
                     Log.nameOf(slot.number()),
                     "it follows version " + slot.versionBefore() + ", but the log before it ends at "

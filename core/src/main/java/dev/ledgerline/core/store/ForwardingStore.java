@@ -21,6 +21,11 @@ abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public void createOnce(String name, ByteBuffer content) {
+        inner.createOnce(name, content);
+    }
+
+    @Override
     public Upload upload(String name) {
         return inner.upload(name);
     }

@@ -65,6 +65,16 @@ public interface Store {
      */
     boolean create(String name, ByteBuffer... content);
 
+    /**
+     * Creates an object whose name nobody else uses, and fails if that takes more than one request. So once this has
+     * returned, no late copy can bring the object back after its deletion.
+     */
+    default void createOnce(String name, ByteBuffer content) {
+        if (!create(name, content)) {
+            throw StoreException.taken(name);
+        }
+    }
+
     /** Begins a large object, whose name nobody else uses. It appears whole or not at all. */
     Upload upload(String name);
 

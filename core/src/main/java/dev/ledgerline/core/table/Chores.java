@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +29,7 @@ final class Chores {
 
     private final Store root;
     private final TableLog table;
-    private final Desk desk;
+    private final Desks desks;
     private final Router router;
     private final Feed feed;
     private final Recovery recovery;
@@ -42,7 +43,7 @@ final class Chores {
     Chores(
             Store root,
             TableLog table,
-            Desk desk,
+            Desks desks,
             Router router,
             Feed feed,
             Recovery recovery,
@@ -50,7 +51,7 @@ final class Chores {
             Peers peers) {
         this.root = root;
         this.table = table;
-        this.desk = desk;
+        this.desks = desks;
         this.router = router;
         this.feed = feed;
         this.recovery = recovery;
@@ -62,12 +63,12 @@ final class Chores {
 
     /** Returns whether there was work. */
     boolean checkpoint() {
-        return round("checkpoint", desk.checkpointer()::runDue);
+        return ifLeading("checkpoint", desk -> desk.checkpointer().runDue());
     }
 
     /** Returns whether there was work. */
     boolean compact(Compactor.Lane lane) {
-        return round("compaction " + lane, () -> desk.compactor().runDue(lane));
+        return ifLeading("compaction " + lane, desk -> desk.compactor().runDue(lane));
     }
 
     /** Returns whether there was work. */
@@ -78,11 +79,7 @@ final class Chores {
     /** Keeps up with the log, so that the next request finds little to catch up on. */
     void follow() {
         round("following", () -> {
-            if (table.storage().store().isRemote()) {
-                // What the sequencer tells says nothing of this process's own way to the store.
-                table.log().sound();
-                feed.retry();
-            }
+            feed.retry();
             TableState state = table.head().current();
             // Only the sequencer can publish a way around damage.
             if (state.upkeep().hasDiverged() && hasPeers) {
@@ -93,7 +90,7 @@ final class Chores {
     }
 
     void tend() {
-        round("merge upkeep", () -> {
+        ifLeading("merge upkeep", desk -> {
             desk.merges().tend();
             return true;
         });
@@ -106,21 +103,22 @@ final class Chores {
     void watch() {
         round("takeover", () -> Ballast.forTakeover(root).releasingOnFailure(() -> {
             watch.look();
+            table.takeover().renewIfUnmarked();
             return true;
         }));
     }
 
     void clean() {
         TableState state = table.head().peek();
-        if (state.identity() != null && table.head().leads(state)) {
-            round("cleanup", () -> {
+        if (state.identity() != null) {
+            ifLeading("cleanup", desk -> {
                 rest("cleanup", Cleaner.period(state.definition()));
                 return Ballast.forFreeing(root).releasingOnFailure(() -> {
                     IoClass.UPKEEP.run(desk.cleaner()::run);
                     return true;
                 });
             });
-            round("check of the newest root", () -> {
+            ifLeading("check of the newest root", desk -> {
                 rest("check of the newest root", CHECK_ROOT_EVERY);
                 desk.checkpointer().replaceLostRoot();
                 return true;
@@ -141,8 +139,13 @@ final class Chores {
                 state.merges().size(),
                 state.sequencerAddress(),
                 table.head().leads(state),
-                table.sequencer().takeovers(),
+                table.leadership().terms(),
                 failedRounds.get());
+    }
+
+    private boolean ifLeading(String kind, Predicate<Desk> work) {
+        Desk desk = desks.current();
+        return desk != null && round(kind, () -> work.test(desk));
     }
 
     private boolean round(String kind, Supplier<Boolean> work) {

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that a process does for a table while it is the sequencer. Thread-safe. */
+/** Everything that a process does for a table during one term as its sequencer. Thread-safe. */
 final class Desk {
     private final TableLog table;
     private final Checkpointer checkpointer;
@@ -81,6 +81,10 @@ final class Desk {
 
     long checkpoint(boolean full) {
         return full ? fullCheckpoint.run() : checkpointer.checkpointNow();
+    }
+
+    long term() {
+        return table.sequencer().term();
     }
 
     Checkpointer checkpointer() {

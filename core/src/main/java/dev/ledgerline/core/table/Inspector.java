@@ -51,7 +51,7 @@ public final class Inspector {
         return switch (kind) {
             case SLOT -> Slot.class;
             case ROOT -> TableState.class;
-            case FLOOR -> Long.class;
+            case FLOOR, MARKER -> Long.class;
             case DEAD_ROWS -> RoaringBitmap.class;
             case MERGE_PLAN -> MergePlan.class;
             case TASK_RESULT -> Change.class;

@@ -158,7 +158,7 @@ public final class Ledger implements AutoCloseable {
     public boolean canSequence() {
         return canRead()
                 && tables.all().stream()
-                        .noneMatch(table -> table.log().sequencer().hasBeenStuckFor(STORE_SILENCE));
+                        .noneMatch(table -> table.log().leadership().hasBeenStuckFor(STORE_SILENCE));
     }
 
     /** Writes at most one checkpoint for each table. Returns whether there was any to write. */
@@ -190,7 +190,7 @@ public final class Ledger implements AutoCloseable {
     public void resign() {
         for (OpenTable table : tables.all()) {
             try {
-                table.log().sequencer().resign();
+                table.log().takeover().resign();
             } catch (LedgerlineException e) {
                 LOG.info("{} was not handed over: {}", table.name(), e.detail());
             }

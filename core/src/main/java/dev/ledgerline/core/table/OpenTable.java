@@ -22,7 +22,7 @@ final class OpenTable {
     private static final int FIXED_BYTES = 8 << 10;
 
     private final TableLog table;
-    private final Desk desk;
+    private final Desks desks;
     private final Planner planner;
     private final Store dataFiles;
     private final Store root;
@@ -44,12 +44,12 @@ final class OpenTable {
         this.dataFiles = root.under(name);
         this.root = root;
         this.recovery = new Recovery(table);
-        this.desk = new Desk(table, planner, maxTailBytes);
-        this.router = new Router(table, peers, desk, recovery);
+        this.desks = new Desks(table, inTerm -> new Desk(inTerm, planner, maxTailBytes));
+        this.router = new Router(table, peers, desks, recovery);
         this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         Warmer warmer = new Warmer(table, planner, router, peers);
         this.scout = new Scout(table, warmer::isWarm);
-        this.chores = new Chores(root, table, desk, router, feed, recovery, warmer, peers);
+        this.chores = new Chores(root, table, desks, router, feed, recovery, warmer, peers);
         this.compactionLeases = new CompactionLeases(table, router);
         this.leaseGate = new LeaseGate(resources.platform()::nanoTime);
         this.verification = new SharedJob<>(resources.platform(), () -> Verifier.verify(table));
@@ -103,10 +103,11 @@ final class OpenTable {
             known = new Measured(state.identity(), StateSize.of(state.definition()));
             measured = known;
         }
+        Desk desk = desks.current();
         return FIXED_BYTES
                 + known.bytes
                 + StateSize.ofChangingParts(state)
-                + desk.merges().retainedBytes();
+                + (desk == null ? 0 : desk.merges().retainedBytes());
     }
 
     VerifyReport verify() {

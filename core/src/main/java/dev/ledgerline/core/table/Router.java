@@ -33,19 +33,19 @@ final class Router {
     private final Head head;
     private final Platform platform;
     private final Peers peers;
-    private final Desk desk;
+    private final Desks desks;
     private final Recovery recovery;
     private final Silence silence = new Silence();
 
     /** A request for the sequencer of one term, which the next fence makes void. */
     private record Forwarded(long term, Request request) {}
 
-    Router(TableLog table, Peers peers, Desk desk, Recovery recovery) {
+    Router(TableLog table, Peers peers, Desks desks, Recovery recovery) {
         this.table = table;
         this.head = table.head();
         this.platform = table.storage().platform();
         this.peers = peers;
-        this.desk = desk;
+        this.desks = desks;
         this.recovery = recovery;
     }
 
@@ -92,7 +92,8 @@ final class Router {
                     takeOver(state);
                 }
             }
-            return table.sequencer().inTerm(forwarded.term(), () -> carryOut(forwarded.request()));
+            Desk desk = desks.current();
+            return carryOut(forwarded.request(), desk != null && desk.term() == forwarded.term() ? desk : null);
         }));
     }
 
@@ -101,11 +102,11 @@ final class Router {
     }
 
     void takeOver(TableState seen) {
-        table.sequencer().takeOver(seen, peers.self());
+        table.takeover().attempt(seen, peers.self());
     }
 
-    private Request.Answer carryOut(Request request) {
-        if (!head.leads(head.peek())) {
+    private Request.Answer carryOut(Request request, @Nullable Desk desk) {
+        if (desk == null) {
             throw new NotSequencerException();
         }
         return recovery.around(() -> request.answer(desk));
@@ -129,13 +130,13 @@ final class Router {
         boolean isTheOneCutOff =
                 (silence.hasHeard(silent) ? reachesWitnessOf(silent) : wasMuteFromTheStart(silent)) && !isBack(silent);
         for (int race = 0; race < FENCE_RACES && isTheOneCutOff; race++) {
-            TableState state = head.probe();
+            TableState state = head.look();
             if (!state.isSequencedBy(silent.term())) {
                 return true;
             }
             takeOver(state);
         }
-        return !head.probe().isSequencedBy(silent.term());
+        return !head.look().isSequencedBy(silent.term());
     }
 
     /** Whether nobody has ever reached it, though there was time to, while this process reaches those it knew before. */
@@ -160,7 +161,7 @@ final class Router {
     /** Another write is probably deposing it this moment, so the long wait for a ping comes last. */
     private boolean isAliveAfterAll(Entry.Fence silent) {
         return peers.answersPromptly(silent.address())
-                || (head.probe().isSequencedBy(silent.term()) && peers.isAlive(silent.address()));
+                || (head.look().isSequencedBy(silent.term()) && peers.isAlive(silent.address()));
     }
 
     /** A process that reaches nobody must assume that the fault is its own. */
@@ -177,19 +178,19 @@ final class Router {
      * answer, counts towards the wait if the log stood still then too.
      */
     boolean deposeIfQuiet(Entry.Fence silent, long sinceNanos) {
-        TableState before = head.peek().isSequencedBy(silent.term()) ? head.probe() : null;
+        TableState before = head.peek().isSequencedBy(silent.term()) ? head.look() : null;
         if (before == null || !before.isSequencedBy(silent.term())) {
             return true;
         }
         TableState after = before;
         if (Math.min(platform.nanoTime() - sinceNanos, head.sinceLastMove().toNanos()) < 2 * QUIET.toNanos()) {
             platform.sleep(QUIET);
-            after = head.probe();
+            after = head.look();
         }
         if (after.slot() == before.slot()) {
             takeOver(after);
         }
-        return !head.peek().isSequencedBy(silent.term()) || !head.probe().isSequencedBy(silent.term());
+        return !head.peek().isSequencedBy(silent.term()) || !head.look().isSequencedBy(silent.term());
     }
 
     private static LedgerlineException outcomeUnknown(String cause) {
@@ -230,7 +231,7 @@ final class Router {
                 }
                 takeOver(state);
             }
-            return carryOut(request);
+            return carryOut(request, desks.current());
         }
 
         private Request.Answer forward(Entry.Fence sequencer) {

@@ -94,6 +94,16 @@ public final class Table {
         return atVersion(at, (head, state) -> work.apply(View.of(state, storage)));
     }
 
+    /**
+     * Like {@link #reading}, but begins while it is still being proven that no newer state exists. If one does,
+     * {@code work} runs again, so nothing that it has seen may reach a client before this returns.
+     */
+    public <T> T readingAhead(At at, Function<View, T> work) {
+        recovery.checkOnce();
+        return recovery.around(
+                () -> table.ahead(head -> atVersion(head, at, state -> work.apply(View.of(state, storage)))));
+    }
+
     /** Reports damage that was met too late to try again, so that the next read avoids it. */
     public void recoverFrom(CorruptException damage) {
         RunId id = RunId.ofObject(damage.objectName());
@@ -161,9 +171,7 @@ public final class Table {
         String dropped = state.tableOfKey(hash);
         if (dropped == null) {
             String id = state.requireTable(name()).id();
-            if (!pin.allows(id)) {
-                pin.require(id);
-            }
+            pin.check(id);
             dropped = Objects.requireNonNull(
                     router.ask(new Request.Drop(hash, id)).tableId());
         }
@@ -237,16 +245,17 @@ public final class Table {
 
     private <T> T atVersion(At at, BiFunction<TableState, TableState, T> work) {
         recovery.checkOnce();
-        return withHead(head -> {
-            if (at.isNewest()) {
-                return work.apply(head, head);
-            }
-            long version = at.version() != null
-                    ? at.version()
-                    : table.versions().at(head, Objects.requireNonNull(at.timestamp()));
-            table.versions().requireRetained(head, version);
-            return table.at(head, version, state -> work.apply(head, state));
-        });
+        return withHead(head -> atVersion(head, at, state -> work.apply(head, state)));
+    }
+
+    private <T> T atVersion(TableState head, At at, Function<TableState, T> work) {
+        if (at.isNewest()) {
+            return work.apply(head);
+        }
+        long version =
+                at.version() != null ? at.version() : table.versions().at(head, Objects.requireNonNull(at.timestamp()));
+        table.versions().requireRetained(head, version);
+        return table.at(head, version, work);
     }
 
     private <T> T withHead(Function<TableState, T> work) {

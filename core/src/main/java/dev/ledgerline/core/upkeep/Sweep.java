@@ -67,7 +67,13 @@ final class Sweep {
             String name = Log.nameOf(numbers.get(i));
             Slot slot = readIfSound(name);
             if (slot != null && !slot.isFence()) {
-                slot.entries().forEach(entry -> released.addAll(releasedBy(entry)));
+                List<RunId> runs = slot.entries().stream()
+                        .flatMap(entry -> releasedBy(entry).stream())
+                        .toList();
+                // A late fence in a freed slot can make a true slot seem void. Its runs then wait for the horizon.
+                if (!runs.isEmpty() && !table.log().isVoid(slot, 0)) {
+                    released.addAll(runs);
+                }
                 slots.add(name);
             }
         });

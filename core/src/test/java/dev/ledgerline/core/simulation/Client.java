@@ -143,7 +143,7 @@ final class Client {
     private void send(Write write, BiFunction<Table, CommitOptions, Long> work) {
         boolean keyed = world.chance(80);
         for (int left = keyed ? ATTEMPTS : 1; left > 0; left--) {
-            Write.Attempt attempt = write.newAttempt(truth.model.version());
+            Write.Attempt attempt = write.newAttempt(truth.revealedVersion());
             CommitOptions options =
                     write.options.withIdempotencyKey(keyed ? write.name : null).withAuthor(attempt.author);
             boolean acknowledged = ask(table -> world.referee.write(attempt, () -> work.apply(table, options)))

@@ -75,7 +75,7 @@ final class Merging {
     }
 
     private boolean commit(Client analyst, Write write) {
-        Write.Attempt attempt = write.newAttempt(truth.model.version());
+        Write.Attempt attempt = write.newAttempt(truth.revealedVersion());
         Optional<Long> version = analyst.ask(
                 table -> world.referee.write(attempt, () -> table.merges().commit(write.merge.info.id())));
         version.ifPresent(unused -> truth.count("merge committed"));

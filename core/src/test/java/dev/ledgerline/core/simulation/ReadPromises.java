@@ -21,7 +21,7 @@ final class ReadPromises {
         }
     }
 
-    /** Stricter than promised: it counts every version that was durable, whether or not anyone had heard of it. */
+    /** Stricter than promised: it counts every version that any coordinator held, whether or not it had told anyone. */
     record VersionsNeverGoBackwards(Truth truth) implements Promise {
         @Override
         public void served(Read read, long version, Map<String, Long> files) {

@@ -48,6 +48,11 @@ final class Referee {
     }
 
     void afterStep() {
+        for (Network.Coordinator coordinator : world.network.coordinators()) {
+            coordinator.ledger().status().stream()
+                    .filter(table -> table.name().equals(TableFixture.NAME))
+                    .forEach(table -> truth.reveal(table.version()));
+        }
         judge(Promise::afterStep);
     }
 
@@ -80,6 +85,7 @@ final class Referee {
         try {
             long version = work.getAsLong();
             world.scheduler.note(attempt.author + " is acknowledged as " + version);
+            truth.reveal(version);
             judge(promise -> promise.acknowledged(attempt, version));
             return version;
         } catch (LedgerlineException e) {
@@ -91,11 +97,17 @@ final class Referee {
     }
 
     void skipped(Write write, long version) {
+        truth.reveal(version);
         judge(promise -> promise.skipped(write, version));
         write.skipped = true;
     }
 
     Promise.Read newRead(Long version) {
+        return new Promise.Read(version, truth.revealedVersion(), vacuumedVersion);
+    }
+
+    /** For a process that reads the store alone, and so must find every durable version. */
+    Promise.Read newAudit(long version) {
         return new Promise.Read(version, truth.model.version(), vacuumedVersion);
     }
 
@@ -103,12 +115,15 @@ final class Referee {
     long read(Promise.Read read, Ledger ledger) {
         try {
             At at = read.asked() == null ? At.newest() : At.version(read.asked());
-            return ledger.table(TableFixture.NAME).reading(at, view -> {
-                Map<String, Long> files = TableFixture.plan(ledger, view, Condition.ALL, KeyRange.ALL);
-                truth.count("plan served");
-                judge(promise -> promise.served(read, view.version(), files));
-                return view.version();
-            });
+            record Plan(long version, Map<String, Long> files) {}
+            Plan plan = ledger.table(TableFixture.NAME)
+                    .readingAhead(
+                            at,
+                            view -> new Plan(
+                                    view.version(), TableFixture.plan(ledger, view, Condition.ALL, KeyRange.ALL)));
+            truth.count("plan served");
+            judge(promise -> promise.served(read, plan.version(), plan.files()));
+            return plan.version();
         } catch (LedgerlineException e) {
             judge(promise -> promise.refused(read, e));
             throw e;
@@ -118,6 +133,7 @@ final class Referee {
     void refused(LedgerlineException refusal) {
         world.scheduler.note(refusal.code() + ": " + refusal.detail());
         truth.count(refusal.code());
+        refusal.currentVersion().ifPresent(truth::reveal);
         judge(promise -> promise.refused(refusal));
     }
 

@@ -85,7 +85,7 @@ final class Simulation {
         for (Network.Coordinator coordinator : world.network.coordinators()) {
             Write write = world.truth.newWrite();
             write.edit = Edit.add("after-" + write.name, 1);
-            Write.Attempt attempt = write.newAttempt(world.truth.model.version());
+            Write.Attempt attempt = write.newAttempt(world.truth.revealedVersion());
             CommitOptions options = CommitOptions.NONE.withAuthor(attempt.author);
             Optional<Long> served = world.network.request(inspector, coordinator, ledger -> {
                 world.referee.write(
@@ -121,7 +121,7 @@ final class Simulation {
         long newest = world.truth.model.version();
         for (long version = newest; version >= Math.max(0, newest - versions); version--) {
             try {
-                world.referee.read(world.referee.newRead(version), ledger);
+                world.referee.read(world.referee.newAudit(version), ledger);
             } catch (LedgerlineException e) {
                 world.referee.refused(e);
             }

@@ -36,7 +36,8 @@ class SimulationTest {
                     .containsKeys("Repaired", "CleanupAnnounced", "Resigned", "MergeAbandoned", "OUTCOME_UNKNOWN")
                     .containsKeys("VERSION_EXPIRED", "merge committed", "task leased", "data file deleted")
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
-                    .containsKeys("slots fed", "end fed", "nothing fed", "feed silent");
+                    .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
+                    .containsKeys("overlapping slot");
         }
     }
 

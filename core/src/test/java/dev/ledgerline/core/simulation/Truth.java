@@ -41,6 +41,9 @@ final class Truth {
     private final Map<String, Write> writes = new HashMap<>();
     private final Map<String, Long> counts = new TreeMap<>();
     private Runs runs;
+    private long revealedVersion;
+    private boolean marked;
+    private long term;
     private long nextSlot;
     private String nextSlotName = FOLDER + Log.nameOf(0);
 
@@ -52,8 +55,21 @@ final class Truth {
         this.damage = new Damage(world);
     }
 
+    /** Notes a version that a coordinator holds or has answered with, whether or not any client hears of it. */
+    void reveal(long version) {
+        revealedVersion = Math.max(revealedVersion, version);
+    }
+
+    /**
+     * No answer to a request that is sent now may be older. A slot counts from when it is durable, unless its term has a
+     * marker: then it counts from when any process could serve it.
+     */
+    long revealedVersion() {
+        return revealedVersion;
+    }
+
     Write newWrite() {
-        Write write = new Write("w" + writes.size(), world.trueMillis(), model.version());
+        Write write = new Write("w" + writes.size(), world.trueMillis(), revealedVersion);
         writes.put(write.name, write);
         return write;
     }
@@ -62,7 +78,16 @@ final class Truth {
     void follow(Consumer<Version> judge) {
         while (world.store.isDurable(nextSlotName)) {
             Slot slot = Envelope.SLOT.read(world.store.objects(), nextSlotName, Slot.class);
-            for (Entry entry : slot.entries()) {
+            if (slot.entries().get(0) instanceof Entry.Fence fence) {
+                term = fence.term();
+                marked = fence.marked();
+            }
+            if (slot.term() != term) {
+                count("void slot");
+            } else if (slot.unconfirmed() > 0 && !slot.isFence()) {
+                count("overlapping slot");
+            }
+            for (Entry entry : slot.term() == term ? slot.entries() : List.<Entry>of()) {
                 world.scheduler.note("slot " + nextSlot + " holds " + describe(entry));
                 count(entry.getClass().getSimpleName());
                 damage.note(entry, nextSlot);
@@ -75,6 +100,9 @@ final class Truth {
                     versions.add(version);
                     write.versions.add(commit.version());
                 }
+            }
+            if (!marked) {
+                reveal(model.version());
             }
             nextSlotName = FOLDER + Log.nameOf(++nextSlot);
         }

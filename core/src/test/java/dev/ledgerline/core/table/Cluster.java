@@ -109,7 +109,7 @@ final class Cluster implements AutoCloseable {
         final Ledger ledger;
         Link link = Delivery::arrive;
         Link feedLink = Delivery::arrive;
-        Duration lastPatience = Duration.ZERO;
+
         boolean hearsPings = true;
         boolean isMendedJustInTime;
 
@@ -198,7 +198,7 @@ final class Cluster implements AutoCloseable {
 
         @Override
         public byte[] slotsAfter(String peer, String table, Feed.Question question, Duration patience) {
-            lastPatience = patience;
+
             return feedLink.carry(() -> at(peer).slotsAfter(table, question));
         }
 

@@ -1,17 +1,18 @@
 package dev.ledgerline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,15 +37,107 @@ class FeedRacesTest {
     }
 
     @Test
-    void aFollowerAsksTheStoreNothingAndTheSequencerForOneSlot() {
+    void aReadCostsOneReadOfTheMarkerAndTheSequencerNone() {
         sequencer.append(4);
         List<StoreStep> ofFollower = follower.store.recordSteps();
         List<StoreStep> ofSequencer = sequencer.store.recordSteps();
 
         assertThat(follower.version()).isEqualTo(5);
-        assertThat(ofFollower).isEmpty();
-        assertThat(ofSequencer).filteredOn(Kind.READ.of("log/")).hasSize(1);
-        assertThat(ofSequencer).noneMatch(Kind.LIST.of(""));
+        assertThat(ofFollower)
+                .filteredOn(step -> step.kind() != Kind.ANSWER)
+                .singleElement()
+                .matches(Kind.READ.of("terms/"));
+        assertThat(ofSequencer).isEmpty();
+    }
+
+    @Test
+    void aReadDoesNotWaitForAWriteInFlight() {
+        List<Long> served = new ArrayList<>();
+        sequencer.pauseAt(
+                Kind.CREATED.of("log/"), () -> served.addAll(List.of(follower.version(), sequencer.version())));
+        sequencer.append(1);
+        assertThat(served).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void aPlanThatRanAheadOfAFailedProofIsComputedAgain() {
+        cluster.start().append(2);
+        List<Long> planned = new ArrayList<>();
+        long served = follower.table().readingAhead(At.newest(), view -> {
+            planned.add(view.version());
+            return view.version();
+        });
+        assertThat(planned).containsExactly(1L, 3L);
+        assertThat(served).isEqualTo(3);
+    }
+
+    @Test
+    void aRefusalThatRanAheadOfAFailedProofIsDropped() {
+        cluster.start().append(2);
+        assertThat(follower.table().readingAhead(At.version(3), View::version)).isEqualTo(3);
+    }
+
+    @Test
+    void aSlotThatAProbeServedBeforeItsSequencerSawItIsNeverTakenBack() {
+        Cluster.Node prober = cluster.start();
+        List<Long> served = new ArrayList<>();
+        sequencer.pauseAt(
+                Kind.CREATED.of("log/"),
+                () -> served.addAll(List.of(prober.version(), follower.version(), sequencer.version())));
+        sequencer.append(1);
+        assertThat(served).containsExactly(2L, 2L, 2L);
+    }
+
+    @Test
+    void aProbeServesAnUnconfirmedSlotFromAStoreThatTakesNoWrites() {
+        sequencer.store.crashAt(0, Kind.CREATED.of("log/"));
+        assertThatThrownBy(() -> sequencer.append(1)).isInstanceOf(SimulatedCrash.class);
+        Cluster.Node reader = cluster.start();
+        reader.store.failAlways(Kind.CREATE.of(""));
+        assertThat(reader.version()).isEqualTo(2);
+    }
+
+    @Test
+    void aProbeThatALaterSlotConfirmsLeavesTheMarker() {
+        Cluster.Node prober = cluster.start();
+        prober.pauseAt(Kind.SYNC.of("log/"), () -> sequencer.append(1));
+        assertThat(prober.table().log().current().version()).isEqualTo(1);
+        assertThat(cluster.objects("terms/")).hasSize(1);
+    }
+
+    @Test
+    void aSequencerWhoseMarkerAReaderDeletedBeginsANewTerm() {
+        cluster.start().version();
+        assertThat(cluster.objects("terms/")).isEmpty();
+        for (int round = 0; round < 2; round++) {
+            sequencer.ledger.tidy();
+            cluster.clock.advance(Duration.ofSeconds(1));
+        }
+        sequencer.append(1);
+        follower.assertCurrent();
+
+        List<StoreStep> steps = follower.store.recordSteps();
+        follower.version();
+        assertThat(steps).isNotEmpty().allMatch(step -> step.name().contains("terms/"));
+    }
+
+    @Test
+    void aMarkerThatMayStillLandLateIsNeverUsed() {
+        Cluster.Node successor = remote("sequencer");
+        successor.store.delayWrite("terms/");
+        successor.append(1);
+        follower.assertCurrent();
+        cluster.start().append(1);
+        cluster.store.landLateWrites();
+        successor.assertCurrent();
+    }
+
+    @Test
+    void aSequencerThatResignsTakesItsMarkerAlong() {
+        sequencer.ledger.resign();
+        cluster.start().append(1);
+        follower.assertCurrent();
+        sequencer.assertCurrent();
     }
 
     @Test
@@ -56,38 +149,16 @@ class FeedRacesTest {
     }
 
     @Test
-    void aWriteThatBeganBeforeTheQuestionIsNoProof() throws Exception {
-        FutureTask<Long> read = new FutureTask<>(follower::version);
-        CountDownLatch waiting = new CountDownLatch(1);
-        CountDownLatch written = new CountDownLatch(1);
+    void aWriteThatLandedBeforeATakeoverIsNoProof() {
+        List<Long> served = new ArrayList<>();
         // The slot has landed, and the sequencer has not heard so.
         sequencer.pauseAt(Kind.CREATED.of("log/"), () -> {
             cluster.start().send(Edit.add("later", 1), CommitOptions.NONE);
-            cluster.clock.onNextSleepOf(Duration.ofMillis(1), () -> {
-                waiting.countDown();
-                await(written);
-            });
-            new Thread(read).start();
-            await(waiting);
+            served.add(follower.version());
         });
-
         assertThat(sequencer.send(Edit.add("earlier", 1), CommitOptions.NONE)).isEqualTo(2);
-        written.countDown();
-        assertThat(read.get()).isEqualTo(3);
-    }
-
-    @Test
-    void aReadAsksAtOnceThoughAnEarlierQuestionIsUnanswered() {
-        sequencer.append(1);
-        follower.feedLink = delivery -> {
-            byte[] early = delivery.arrive();
-            follower.feedLink = Cluster.Delivery::arrive;
-            sequencer.append(5);
-            follower.assertCurrent();
-            return early;
-        };
-
-        assertThat(follower.version()).isEqualTo(7);
+        served.add(sequencer.version());
+        assertThat(served).containsExactly(3L, 3L);
     }
 
     @Test
@@ -98,7 +169,6 @@ class FeedRacesTest {
             return new byte[0];
         };
         for (int i = 0; i < 3; i++) {
-            sequencer.append(1);
             follower.assertCurrent();
         }
         assertThat(questions).hasValue(1);
@@ -110,21 +180,7 @@ class FeedRacesTest {
         follower.ledger.follow();
         List<StoreStep> steps = follower.store.recordSteps();
         follower.version();
-        assertThat(steps).isEmpty();
-    }
-
-    @Test
-    void patienceGrowsWithTheTimeThatAnswersTake() {
-        Duration slow = Duration.ofMillis(80);
-        assertThat(follower.lastPatience).isLessThan(slow);
-        follower.feedLink = delivery -> {
-            cluster.clock.advance(slow);
-            return delivery.arrive();
-        };
-        for (int i = 0; i < 30; i++) {
-            follower.version();
-        }
-        assertThat(follower.lastPatience).isGreaterThan(slow.multipliedBy(3));
+        assertThat(steps).allMatch(step -> step.name().contains("terms/"));
     }
 
     @Test
@@ -147,7 +203,10 @@ class FeedRacesTest {
         Cluster.Node late = cluster.start();
         late.version();
         late.pauseAt(Kind.CREATE.of("log/"), sequencer::outliveRetention);
-        late.table().router().takeOver(late.table().log().head().peek());
+        late.store.crashAt(0, Kind.CREATED.of("log/"));
+        assertThatThrownBy(() ->
+                        late.table().router().takeOver(late.table().log().head().peek()))
+                .isInstanceOf(SimulatedCrash.class);
         // Only the number, so that the follower reads the slots from the store.
         follower.feedLink = delivery -> Arrays.copyOf(delivery.arrive(), Long.BYTES);
 
@@ -159,13 +218,5 @@ class FeedRacesTest {
         Cluster.Node node = cluster.start(address);
         node.store.moveFarAway();
         return node;
-    }
-
-    private static void await(CountDownLatch latch) {
-        try {
-            latch.await();
-        } catch (InterruptedException e) {
-            throw new AssertionError(e);
-        }
     }
 }

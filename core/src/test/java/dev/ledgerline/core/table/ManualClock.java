@@ -56,6 +56,12 @@ public final class ManualClock implements Platform {
         }
     }
 
+    /** Runs it on the caller's thread, so that a test decides the order of all steps. */
+    @Override
+    public void start(Runnable job) {
+        job.run();
+    }
+
     @Override
     public Lock newLock() {
         return Platform.system().newLock();

@@ -116,7 +116,11 @@ class UpkeepRacesTest {
         node.append(2);
         node.store.failAt(Kind.SYNC.of("checkpoints/"));
         node.append(1);
-        node.table().log().sequencer().submit(draft -> List.of(new Entry.Checkpointed(3, draft.slot() - 2)));
+        node.table()
+                .log()
+                .leadership()
+                .sequencer()
+                .submit(draft -> List.of(new Entry.Checkpointed(3, draft.slot() - 2)));
         cluster.clock.advance(Duration.ofMinutes(1));
         node.append(1);
         cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));

@@ -100,7 +100,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
     /** A call that is merely late is left to finish, which keeps its connection. */
     @Override
     public byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
-        String query = "?term=" + question.term() + "&after=" + question.after() + "&most=" + question.most();
+        String query = "?term=" + question.term() + "&after=" + question.after();
         Request request =
                 newRequest(address, table, PeerRoutes.SLOTS + query).timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
         try {

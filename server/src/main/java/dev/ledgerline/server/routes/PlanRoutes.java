@@ -82,7 +82,7 @@ record PlanRoutes(Tables tables, Admission lanes) {
         Table table = tables.open(exchange);
         KeyRange range = new KeyRange(request.from(), request.to());
         PlanReply reply = new PlanReply(exchange, planner(), request.stats());
-        reply.send(reader -> table.reading(request.at(), view -> {
+        reply.send(reader -> table.readingAhead(request.at(), view -> {
             reader.accept(reply.scan(table, view, request.where(), view.definition(), range));
             return view;
         }));

@@ -72,7 +72,7 @@ class HttpPeersTest {
             String address = "http://127.0.0.1:" + frozen.getLocalPort();
             assertThatThrownBy(() -> peers.call(address, "t", MESSAGE)).isInstanceOf(PeerUnreachableException.class);
             assertThat(peers.isAlive(address)).isFalse();
-            assertThat(peers.slotsAfter(address, "t", new Feed.Question(1, 0, 9), Duration.ofMillis(10)))
+            assertThat(peers.slotsAfter(address, "t", new Feed.Question(1, 0), Duration.ofMillis(10)))
                     .isEmpty();
         }
     }
@@ -94,7 +94,7 @@ class HttpPeersTest {
     @Test
     void aReleaseThatTellsNoSlotsGivesNoAnswer() {
         String address = serve(Exchange::sendNoContent, HttpPeersTest::refuse);
-        assertThat(peers.slotsAfter(address, "t", new Feed.Question(-1, 0, 9), Duration.ofMinutes(1)))
+        assertThat(peers.slotsAfter(address, "t", new Feed.Question(-1, 0), Duration.ofMinutes(1)))
                 .isEmpty();
     }
 

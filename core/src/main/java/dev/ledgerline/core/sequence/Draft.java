@@ -1,0 +1,82 @@
+package dev.ledgerline.core.sequence;
+
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.state.Transitions;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The next slot, as proposals are decided on it one after another. Not thread-safe. */
+final class Draft {
+    private static final int MAX_PROPOSALS = 256;
+    private static final long MAX_BYTES = 512 << 10;
+
+    private final Transitions transitions;
+    private final TableState base;
+    private final List<Ticket> tickets = new ArrayList<>();
+    private final List<Entry> entries = new ArrayList<>();
+    private TableState state;
+    private long bytes;
+
+    Draft(Transitions transitions, TableState base) {
+        this.transitions = transitions;
+        this.base = base;
+        this.state = base.inNextSlot();
+    }
+
+    /** A root is the state at the end of a slot, so a version that gets one ends its slot. */
+    boolean isFull() {
+        return tickets.size() >= MAX_PROPOSALS
+                || bytes >= MAX_BYTES
+                || state.sequencer() == null
+                || state.exists() != base.exists()
+                || (state.version() != base.version()
+                        && state.version() % state.definition().checkpointInterval() == 0);
+    }
+
+    boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
+    void decide(Ticket ticket) {
+        tickets.add(ticket);
+        try {
+            ticket.bounced = ticket.mayBounce && !ticket.proposal.isPreparedFor(state);
+            List<Entry> decided = ticket.bounced ? List.of() : ticket.proposal.decide(state);
+            TableState next = state;
+            for (Entry entry : decided) {
+                next = transitions.apply(next, entry);
+                bytes += entry instanceof Entry.Commit commit ? commit.inlineBytes() : 0;
+            }
+            entries.addAll(decided);
+            state = next;
+        } catch (RuntimeException e) {
+            ticket.failure = e;
+        }
+    }
+
+    List<Ticket> tickets() {
+        return tickets;
+    }
+
+    TableState base() {
+        return base;
+    }
+
+    /** The state that the next draft builds on. */
+    TableState result() {
+        return isEmpty() ? base : state;
+    }
+
+    Slot toSlot(long term, long lastConfirmed) {
+        return new Slot(
+                state.slot(),
+                term,
+                base.version(),
+                state.version(),
+                state.timeMillis(),
+                (int) (base.slot() - lastConfirmed),
+                entries);
+    }
+}

@@ -1,0 +1,206 @@
+package dev.ledgerline.core.sequence;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.platform.IoClass;
+import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Begins and ends this process's terms as a table's sequencer, by writing to the log. Thread-safe. */
+public final class Takeover {
+    private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
+    private static final int MAX_ROUNDS = 6;
+    private static final int MARKER_ATTEMPTS = 3;
+
+    /** A successor that deleted the marker has long written its fences by then. */
+    private static final Duration RENEW_AFTER = Duration.ofSeconds(1);
+
+    private final Storage storage;
+    private final Log log;
+    private final Head head;
+    private final Leadership leadership;
+    private final Platform platform;
+    private final Lock turn;
+
+    // Only the thread that renews uses these.
+    private Entry.@Nullable Fence unmarked;
+    private long unmarkedNanos;
+
+    Takeover(Storage storage, Log log, Head head, Leadership leadership) {
+        this.storage = storage;
+        this.log = log;
+        this.head = head;
+        this.leadership = leadership;
+        this.platform = storage.platform();
+        this.turn = platform.newLock();
+    }
+
+    /** Tries to become the sequencer, unless that has changed since {@code seen}. */
+    public void attempt(TableState seen, String address) {
+        if (leadership.isResigning()) {
+            throw LedgerlineException.busy("This coordinator is shutting down. Nothing was written. Try another.");
+        }
+        // Every write that was waiting comes here at once, and only the first need ask the store.
+        if (!isSettled(seen)) {
+            inTurn(() -> {
+                if (!isSettled(seen)) {
+                    succeed(seen.sequencer(), address);
+                }
+            });
+        }
+    }
+
+    /** Begins a new term if this one has long been without a marker, so that reads need not probe. One thread at a time. */
+    public void renewIfUnmarked() {
+        TableState state = head.peek();
+        Entry.Fence own = state.sequencer();
+        if (own == null
+                || !leadership.leads(state)
+                || leadership.isResigning()
+                || !wantsMarker(own.address())
+                || head.marker().isInForce(own)) {
+            return;
+        }
+        if (!own.equals(unmarked)) {
+            unmarked = own;
+            unmarkedNanos = platform.nanoTime();
+        } else if (platform.nanoTime() - unmarkedNanos >= RENEW_AFTER.toNanos()) {
+            inTurn(() -> succeed(own, own.address()));
+        }
+    }
+
+    /** Tells the other coordinators not to wait for this one, which never takes over again. */
+    public void resign() {
+        leadership.resign();
+        TableState state = head.peek();
+        Sequencer sequencer = leadership.sequencer();
+        if (sequencer != null && state.isSequencedBy(sequencer.term())) {
+            // The log then names no term whose marker a successor could delete.
+            head.marker().revoke(state.sequencer());
+            sequencer.submit(draft -> List.of(new Entry.Resigned()));
+        }
+    }
+
+    private void inTurn(Runnable work) {
+        Turns.await(turn, "taking the table over");
+        try {
+            IoClass.LOG.run(work);
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    private boolean isSettled(TableState seen) {
+        TableState known = head.peek();
+        return known.slot() >= seen.slot()
+                && (leadership.leads(known) || !Objects.equals(known.sequencer(), seen.sequencer()));
+    }
+
+    private boolean wantsMarker(String address) {
+        return storage.store().isRemote() && !address.isEmpty();
+    }
+
+    private void succeed(Entry.@Nullable Fence predecessor, String address) {
+        TableState state = head.look();
+        if (!Objects.equals(state.sequencer(), predecessor)) {
+            head.probe();
+            return;
+        }
+        AtomicReference<Entry.@Nullable Fence> own = new AtomicReference<>();
+        List<Runnable> markers =
+                List.of(() -> head.marker().revoke(predecessor), () -> own.set(newTerm(predecessor, address)));
+        storage.resources().cores().forEachBlocking(markers.size(), i -> markers.get(i)
+                .run());
+        Entry.Fence fence = Objects.requireNonNull(own.get());
+        if (predecessor != null) {
+            leadership.end(predecessor.term());
+        }
+        long last = fence(state, fence);
+        if (last >= 0) {
+            leadership.begin(new Sequencer(storage, log, head, leadership, fence, last));
+            LOG.info(
+                    "Sequencing {} from version {}",
+                    storage.store().location(),
+                    head.peek().version());
+        } else {
+            head.marker().revoke(fence);
+        }
+    }
+
+    /** Draws another term if the store leaves the marker of the first in doubt. */
+    private Entry.Fence newTerm(Entry.@Nullable Fence predecessor, String address) {
+        for (int attempt = 0; attempt < MARKER_ATTEMPTS && wantsMarker(address); attempt++) {
+            long term = platform.randomLong();
+            try {
+                log.createMarker(term);
+                return new Entry.Fence(term, address, true, true);
+            } catch (StoreException e) {
+                if (attempt == MARKER_ATTEMPTS - 1) {
+                    throw e;
+                }
+            }
+        }
+        return new Entry.Fence(platform.randomLong(), address, false, predecessor != null && predecessor.wide());
+    }
+
+    /** Fences as many slots as any predecessor can have had in flight. Returns the last, or -1 if others won. */
+    private long fence(TableState start, Entry.Fence fence) {
+        TableState state = start;
+        int span = fence.wide() ? Log.MAX_IN_FLIGHT : 1;
+        int reach = 0;
+        for (int round = 0; round < (fence.wide() ? MAX_ROUNDS : 1); round++) {
+            TableState base = state;
+            storage.resources()
+                    .cores()
+                    .forEachBlocking(
+                            span - reach,
+                            i -> log.fill(new Slot(
+                                    base.slot() + 1 + i,
+                                    fence.term(),
+                                    base.version(),
+                                    base.version(),
+                                    base.timeMillis(),
+                                    i,
+                                    List.of(fence))));
+            // The fences may have gone into slots that cleanup freed. Only following the log to them tells.
+            state = head.look();
+            boolean isLast = state.isSequencedBy(fence.term());
+            reach = isLast ? reachOf(fence, start.slot(), state.slot()) : 0;
+            if (reach >= span) {
+                if (head.peek().slot() < state.slot()) {
+                    head.probe();
+                }
+                return state.slot();
+            } else if (!isLast && !Objects.equals(state.sequencer(), start.sequencer())) {
+                break;
+            }
+        }
+        head.probe();
+        return -1;
+    }
+
+    /** How many slots up to {@code last} begin with {@code fence} and hold no other fence. */
+    private int reachOf(Entry.Fence fence, long after, long last) {
+        long first = last + 1;
+        for (long number = last; number > after && last - first + 1 < Log.MAX_IN_FLIGHT; number--) {
+            Slot slot = log.require(number);
+            if (slot.isFence() && slot.term() != fence.term()) {
+                break;
+            }
+            first = slot.isFence() ? number : first;
+        }
+        return (int) (last - first + 1);
+    }
+}

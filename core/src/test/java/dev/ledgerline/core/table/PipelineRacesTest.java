@@ -1,0 +1,198 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.store.FaultyStore;
+import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.table.Model.Edit;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Slots that are in flight together, and land in any order or not at all. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PipelineRacesTest {
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
+    private final Cluster.Node sequencer = cluster.start("sequencer");
+
+    @BeforeEach
+    void lead() {
+        sequencer.store.moveFarAway();
+        sequencer.append(3);
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    @Test
+    void aSlotThatOvertakesAnotherIsNotAcknowledgedOrServedBeforeIt() {
+        long first = nextSlot();
+        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(first)), () -> {
+            assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.send(Edit.add("second", 2), key("second")));
+            assertThat(cluster.objects(Log.nameOf(first + 1))).hasSize(1);
+            assertThat(cluster.start().version()).isEqualTo(3);
+        });
+        sequencer.commit(Edit.add("first", 1));
+
+        assertThat(sequencer.send(Edit.add("second", 2), key("second")))
+                .isEqualTo(cluster.model.apply(Edit.add("second", 2)));
+        cluster.assertDurable();
+    }
+
+    @Test
+    void slotsBehindAFenceAreVoidForEveryReader() {
+        Cluster.Node successor = cluster.start();
+        loseSlotBefore(
+                () -> {
+                    for (int i = 0; i < 3; i++) {
+                        sendInVain(Edit.add("void-" + i, 1));
+                    }
+                },
+                () -> successor.append(1));
+        long beforeMillis = cluster.clock.nowMillis();
+        cluster.clock.advance(Duration.ofSeconds(1));
+        successor.append(8);
+
+        Cluster.Node reader = cluster.start();
+        for (long version = 1; version <= cluster.model.version(); version++) {
+            assertThat(reader.files(At.version(version))).isEqualTo(cluster.model.at(version));
+            assertThat(reader.table().commitAt(version).adds().get(0).entries())
+                    .matches(entry -> entry.advance() && entry.path().startsWith("file-"));
+        }
+        assertThat(reader.table().history(Long.MAX_VALUE, 100))
+                .extracting(CommitInfo::author)
+                .containsOnlyNulls();
+        assertThat(reader.table()
+                        .describe(At.timestamp(Instant.ofEpochMilli(beforeMillis)))
+                        .version())
+                .isEqualTo(4);
+        cluster.assertDurable();
+    }
+
+    @Test
+    void aSlotThatIsStillOnItsWayCannotLandBehindTheSuccessorsWrites() {
+        Cluster.Node successor = cluster.start();
+        long first = nextSlot();
+        sequencer.store.onEveryStep(step -> {
+            if (Kind.CREATE.of(Log.nameOf(first + 1)).test(step)) {
+                throw new FaultyStore.LateWrite();
+            }
+        });
+        loseSlotBefore(() -> sendInVain(Edit.add("void", 1)), () -> {
+            successor.pauseAt(Kind.CREATE.of(Log.nameOf(first + 1)), cluster.store::landLateWrites);
+            successor.append(2);
+        });
+        assertThat(successor.ledger.status().get(0).takeovers()).isOne();
+        cluster.assertDurable();
+    }
+
+    @Test
+    void cleanupReleasesNothingThatAVoidSlotReleased() {
+        Change change = sequencer.stored(Edit.add("kept", 1));
+        RunId run = change.adds().get(0).id();
+        Cluster.Node successor = cluster.start();
+        loseSlotBefore(
+                () -> assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer
+                        .table()
+                        .log()
+                        .leadership()
+                        .sequencer()
+                        .submit(draft -> List.of(new Entry.FilesRewritten(List.of(), List.of(), List.of(run))))),
+                () -> successor.append(1));
+        successor.outliveRetention();
+
+        assertThat(successor
+                        .table()
+                        .commit(
+                                successor.table().accept(change.toBytes()),
+                                CommitOptions.NONE.withIdempotencyKey("kept")))
+                .isEqualTo(cluster.model.apply(Edit.add("kept", 1)));
+        cluster.assertDurable();
+    }
+
+    @Test
+    void aRefusalThatRestsOnASlotInFlightIsNotPassedOn() {
+        Cluster.Node successor = cluster.start();
+        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(nextSlot())), () -> {
+            // The draft has no such file, but the log will never say so.
+            assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.send(Edit.remove("file-1"), key("second")));
+            successor.append(1);
+            sequencer.ledger.resign();
+        });
+        assertRefused(ErrorCode.BUSY, () -> sequencer.send(Edit.remove("file-1"), key("first")));
+        cluster.assertDurable();
+    }
+
+    @Test
+    void noCheckpointIsWrittenOfAVersionInFlight() {
+        sequencer.append(2);
+        Cluster.Node successor = cluster.start();
+        loseSlotBefore(() -> assertThat(sequencer.ledger.checkpointDue()).isFalse(), () -> successor.append(1));
+        cluster.assertDurable();
+    }
+
+    @Test
+    void aSequencerWithoutItsMarkerKeepsOneSlotInFlight() {
+        cluster.start().version();
+        sequencer.ledger.follow();
+        long first = nextSlot();
+        sequencer.pauseAt(
+                Kind.CREATE.of(Log.nameOf(first)),
+                () -> assertRefused(ErrorCode.BUSY, () -> sequencer.send(Edit.add("waits", 1), key("waits"))));
+        sequencer.append(1);
+        assertThat(cluster.objects(Log.nameOf(first + 1))).isEmpty();
+    }
+
+    @Test
+    void aSuccessorCatchesUpWithASequencerThatWinsItsFirstSlots() {
+        Cluster.Node successor = cluster.start();
+        long first = nextSlot();
+        successor.pauseAt(Kind.CREATE.of(Log.nameOf(first)), () -> {
+            for (int i = 0; i < Log.MAX_IN_FLIGHT + 3; i++) {
+                sequencer.commit(Edit.add("won-" + i, 1));
+            }
+        });
+        successor.table().router().takeOver(successor.table().log().current());
+
+        assertThat(successor.ledger.status().get(0).takeovers()).isOne();
+        successor.append(1);
+        cluster.assertDurable();
+    }
+
+    /** The sequencer's next slot is held up while {@code behindIt} and {@code takeover} happen, and so meets a fence. */
+    private void loseSlotBefore(Runnable behindIt, Runnable takeover) {
+        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(nextSlot())), () -> {
+            behindIt.run();
+            takeover.run();
+            sequencer.ledger.resign();
+        });
+        assertRefused(ErrorCode.BUSY, () -> sequencer.send(Edit.add("lost", 1), key("lost")));
+    }
+
+    private void sendInVain(Edit edit) {
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.send(edit, CommitOptions.NONE.withAuthor("void")));
+    }
+
+    private long nextSlot() {
+        return sequencer.table().log().head().peek().slot() + 1;
+    }
+
+    private static CommitOptions key(String key) {
+        return CommitOptions.NONE.withIdempotencyKey(key);
+    }
+}
