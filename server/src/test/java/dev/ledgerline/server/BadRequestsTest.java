@@ -199,7 +199,11 @@ class BadRequestsTest {
 
     private static List<Path> stored() throws IOException {
         try (Stream<Path> files = Files.walk(Path.of(served.config().store()).getParent())) {
-            return files.filter(Files::isRegularFile).sorted().toList();
+            return files.filter(Files::isRegularFile)
+                    // The coordinator writes these in the background, whatever is asked of it.
+                    .filter(file -> !file.toString().contains(".ledgerline-ballast"))
+                    .sorted()
+                    .toList();
         }
     }
 }
