@@ -37,7 +37,7 @@ final class SharedLoads {
     <T> T get(Object key, Supplier<T> loader) {
         while (true) {
             Load load = runOrJoin(key, loader);
-            long startNanos = System.nanoTime();
+            long startNanos = Trace.nowNanos();
             load.running.lock();
             try {
                 Trace.waitedSince(startNanos, Phase.STORE);

@@ -125,8 +125,13 @@ public final class Trace {
         }
     }
 
+    /** The machine's own time, for {@link #waitedSince} alone: no decision may rest on it. */
+    public static long nowNanos() {
+        return System.nanoTime();
+    }
+
     /**
-     * Charges the time since a reading of {@link System#nanoTime}, if that was long enough to have been a wait. This is
+     * Charges the time since a reading of {@link #nowNanos}, if that was long enough to have been a wait. This is
      * for calls that are made thousands of times in a request and seldom wait, since a quick one takes no lock.
      */
     public static void waitedSince(long startNanos, Phase phase) {

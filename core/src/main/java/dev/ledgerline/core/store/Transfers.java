@@ -32,7 +32,7 @@ final class Transfers {
 
     /** Returns false if the file ends before the range does. */
     static boolean read(FileChannel file, long offset, byte[] into, int at, int length) throws IOException {
-        long startNanos = System.nanoTime();
+        long startNanos = Trace.nowNanos();
         ByteBuffer buffer = borrow();
         try {
             for (int done = 0; done < length; ) {
