@@ -51,4 +51,5 @@ Structs are patched field by field. Arrays and maps are replaced whole: in a map
 
 ## What remains
 
-A new table cannot know that `80331` is a postcode, that `46357` is a spreadsheet's date or that `12.5 kg` was meant as a number. The first two become `long` and the last `string`, each unchanged, and the command prints the types.
+A new table cannot know that `80331` is a postcode, or that `46357` is a spreadsheet's date. Amounts such as `$9.50` and `12 kg` are refused, since they would sort as text, but only for a few units:
+a rule for any word after a number would refuse house numbers such as `12 A`. All of the others are stored unchanged, and the command prints the types.

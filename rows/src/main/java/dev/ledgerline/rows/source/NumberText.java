@@ -70,7 +70,8 @@ final class NumberText {
 
     /** Whether the text is more likely a code, as 12E3 is, than a number with an exponent. */
     static boolean isCodeWithE(String plain) {
-        return CODE_WITH_E.matcher(plain).matches()
+        return hasExponent(plain)
+                && CODE_WITH_E.matcher(plain).matches()
                 && !ROUND_NUMBER.matcher(plain).matches();
     }
 
@@ -109,7 +110,7 @@ final class NumberText {
         if ((isWhole || !isOnlyMark) && DecimalMark.isAmbiguous(text)) {
             throw BadValue.of(
                     text,
-                    "is %s with --decimal-point and %s with --decimal-comma. Pass the one that all of the file's numbers use.%s"
+                    "is %s with --decimal-point and %s with --decimal-comma. Give all of the file's numbers one mark, and pass its option.%s"
                             .formatted(DecimalMark.POINT.read(text), DecimalMark.COMMA.read(text), TEXT_HINT));
         }
         if (mark == DecimalMark.COMMA && !inUse.contains(mark)) {
@@ -120,12 +121,16 @@ final class NumberText {
     /** Whether an exponent stands for digits that the text does not give. */
     static boolean leavesDigitsOut(String plain) {
         try {
-            return (plain.indexOf('E') >= 0 || plain.indexOf('e') >= 0)
+            return hasExponent(plain)
                     && new BigDecimal(plain).scale() < 0
                     && !ROUND_NUMBER.matcher(plain).matches();
         } catch (NumberFormatException exponentTooLong) {
             return true;
         }
+    }
+
+    static boolean hasExponent(String plain) {
+        return plain.indexOf('E') >= 0 || plain.indexOf('e') >= 0;
     }
 
     /** A number in Java's spelling as the boxed primitive or {@link BigDecimal} that suits {@code type}. */
@@ -149,12 +154,12 @@ final class NumberText {
     }
 
     static boolean isDigits(String plain) {
-        return plain.chars().skip(1).allMatch(Character::isDigit) && plain.charAt(0) != '.';
+        return plain.indexOf('.') < 0 && !hasExponent(plain) && Character.isDigit(plain.charAt(plain.length() - 1));
     }
 
     /** Whether the nearest double, printed to as many digits, gives the same number. */
     static boolean survivesDouble(BigDecimal number, double nearest) {
-        int digits = number.stripTrailingZeros().precision();
+        int digits = (number.precision() > DOUBLE_DIGITS ? number.stripTrailingZeros() : number).precision();
         return digits <= DOUBLE_DIGITS
                 || new BigDecimal(nearest)
                                 .round(new MathContext(digits, RoundingMode.HALF_EVEN))

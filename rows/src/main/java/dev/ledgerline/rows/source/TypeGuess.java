@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Chooses a type for one column of a new table: the narrowest that holds every value unchanged. */
 final class TypeGuess {
     private static final Pattern HUGE_EXPONENT = Pattern.compile("[eE][-+]?\\d{4}");
+    private static final Pattern WITH_UNIT =
+            Pattern.compile("-?\\p{Sc}\\h?-?\\d[\\d.,]*|-?\\d[\\d.,]*\\h?(\\p{Sc}|%|kg|lbs?|km|cm|mm)");
     private static final int MAX_DOUBLE_DIGITS = 17;
     private static final Set<String> NULL_WORDS = Set.of("null", "na", "n/a", "#n/a", "none", "\\n", "-");
 
@@ -150,6 +152,8 @@ final class TypeGuess {
             kinds.add(Kind.BOOLEAN);
         } else if (NULL_WORDS.contains(text.toLowerCase(Locale.ROOT))) {
             seeDoubt(BadValue.of(text, "may not be meant as text." + TextValues.NULL_HINT));
+        } else if (WITH_UNIT.matcher(text).matches()) {
+            seeDoubt(BadValue.of(text, "has a unit, and would be text. Remove the unit to store a number."));
         } else {
             seeWord(text);
         }
@@ -186,7 +190,8 @@ final class TypeGuess {
             return;
         }
         double nearest = Double.parseDouble(text);
-        if (Double.isInfinite(nearest) || HUGE_EXPONENT.matcher(text).find()) {
+        if (Double.isInfinite(nearest)
+                || (NumberText.hasExponent(text) && HUGE_EXPONENT.matcher(text).find())) {
             seeCode();
             return;
         }

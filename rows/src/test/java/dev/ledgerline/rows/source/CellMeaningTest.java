@@ -107,6 +107,8 @@ class CellMeaningTest {
             id,kg                    | --type id=string --type kg=string
             id,net kg~1,~2,""        | --type 'net kg=string'
             id,kg~1,NA               | --null
+            kg~90 kg~1000 kg         | line 2: in the column 'kg', '90 kg' has a unit
+            fee~$9.50                | has a unit
             id~7~1.23457E+11         | may have lost digits
             {"id":1,"kg":null}       | no value that shows the type of 'kg'
             {"id":1,"kg":[]}         | no value that shows the type of 'kg'
