@@ -119,8 +119,9 @@ public final class ExtraFields {
                 .toList();
         List<Field> own = union(known, stored);
         List<Field> both = union(widened, own);
-        if (!Reshape.differences(new DataType.Struct(own), new DataType.Struct(both), "")
-                .isEmpty()) {
+        if (!groups.isEmpty()
+                && !Reshape.differences(new DataType.Struct(own), new DataType.Struct(both), "")
+                        .isEmpty()) {
             return false;
         }
         widened = both;

@@ -33,6 +33,8 @@ public final class Engine implements AutoCloseable {
     /** Names DuckDB's memory limit, such as {@code 4GiB}. Its default is 80% of the machine's memory. */
     public static final String MEMORY_VARIABLE = "LEDGERLINE_ROWS_MEMORY";
 
+    private static final int INLINE_TEXTS = 4;
+
     private static final Pattern WRAPPING = Pattern.compile(
             "^(?:(?:Invalid Input Error|Error): |Attempting to execute an unsuccessful[^\\n]*\\n)+|\\n\\nLINE \\d+:[\\s\\S]*");
 
@@ -261,6 +263,11 @@ public final class Engine implements AutoCloseable {
     }
 
     private String constantList(List<? extends @Nullable String> texts, String element) {
+        // A variable takes three statements. SQL cannot spell a NUL.
+        if (texts.size() <= INLINE_TEXTS && texts.stream().noneMatch(text -> text != null && text.contains("\0"))) {
+            return "list_transform([%s]::VARCHAR[], lambda item: %s)"
+                    .formatted(Sql.list(texts, text -> text == null ? "NULL" : Sql.text(text)), element);
+        }
         String table = fill("item VARCHAR", rows -> {
             for (String text : texts) {
                 rows.beginRow().append(text).endRow();

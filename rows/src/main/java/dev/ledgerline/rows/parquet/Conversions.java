@@ -5,7 +5,10 @@ import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.duck.Types;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.ZoneId;
+import java.util.HexFormat;
 import java.util.TimeZone;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -41,7 +44,7 @@ final class Conversions {
                     case NANOSECONDS ->
                         either("cast_to_type(%s, %s) <> %2$s".formatted(cast, value), tooFine(value, column), cast);
                     case WIDE_DECIMAL ->
-                        "%s(hex(%s))".formatted(engine.define(hex -> WideDecimals.digits(hex, stored.scale())), value);
+                        "%s(hex(%s))".formatted(engine.define(hex -> digits(hex, stored.scale())), value);
                     case UNSUPPORTED ->
                         refuseAny(
                                 value,
@@ -74,6 +77,13 @@ final class Conversions {
         }
         // Writers give a column of nothing but nulls any type.
         return refuseAny(value, to, "the column '%s' is a %s, but the table's is a %s.".formatted(column, from, to));
+    }
+
+    /** The number that some bytes in hexadecimal hold, without zeros at the end of its fraction. */
+    private static String digits(String hex, int scale) {
+        return new BigDecimal(new BigInteger(HexFormat.of().parseHex(hex)), scale)
+                .stripTrailingZeros()
+                .toPlainString();
     }
 
     /** A number's text without the zeros that end a fraction or stand before its point. */

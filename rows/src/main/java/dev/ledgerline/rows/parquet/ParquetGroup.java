@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /** Parquet files of one layout, and the SQL that reads their values exactly. It belongs to one engine. */
@@ -73,11 +74,11 @@ public final class ParquetGroup {
     /** What follows {@code FROM} in a query with {@link #value}. Its {@code file_index} counts within this group. */
     public String source() {
         if (paths == null) {
-            boolean hasWide = schema.columns().stream()
-                    .flatMap(column -> column.leaves().stream())
-                    .anyMatch(leaf -> leaf.form() == StoredScalar.Form.WIDE_DECIMAL);
+            List<SchemaElement> stored = files.get(0).layout().schema();
+            List<SchemaElement> amended = AmendedCopy.amend(stored);
+            boolean copies = !amended.equals(stored);
             paths = engine.fileList(files.stream()
-                    .map(file -> hasWide ? WideDecimals.copyAsBytes(file, engine.scratch()) : file.path())
+                    .map(file -> copies ? AmendedCopy.of(file, amended, engine.scratch()) : file.path())
                     .toList());
         }
         // Writers leave NaN out of a row group's maximum, so DuckDB must not skip groups by it.

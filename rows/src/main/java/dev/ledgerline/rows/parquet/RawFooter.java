@@ -89,7 +89,10 @@ public final class RawFooter {
             return new RawFooter(bytesOf(path));
         } catch (FileNotFoundException e) {
             // The fault may be this machine's alone, so another worker should try.
-            throw new LedgerlineException(ErrorCode.INTERNAL, "Cannot open " + e.getMessage() + ".", e);
+            throw new LedgerlineException(
+                    ErrorCode.INTERNAL,
+                    "Cannot open " + e.getMessage() + ". 'ledgerline verify --data' lists a table's missing files.",
+                    e);
         } catch (IOException | TException | RuntimeException e) {
             // Thrift does not check every length that it reads.
             throw unreadable(name, e);

@@ -53,6 +53,18 @@ public final class StoredSchema {
         return fieldIds;
     }
 
+    static boolean isList(SchemaElement element) {
+        return element.getConverted_type() == ConvertedType.LIST
+                || (element.isSetLogicalType() && element.getLogicalType().isSetLIST());
+    }
+
+    /** Old writers repeat a list's element itself, with no group around it. */
+    static boolean wrapsElement(SchemaElement entry) {
+        return entry.getNum_children() == 1
+                && !entry.getName().equals("array")
+                && !entry.getName().endsWith("_tuple");
+    }
+
     private Field field() {
         SchemaElement element = elements.next();
         DataType type = type(element);
@@ -71,13 +83,9 @@ public final class StoredSchema {
         }
         ConvertedType annotation = element.getConverted_type();
         LogicalType logical = element.isSetLogicalType() ? element.getLogicalType() : new LogicalType();
-        if (annotation == ConvertedType.LIST || logical.isSetLIST()) {
+        if (isList(element)) {
             SchemaElement entry = elements.next();
-            // Old writers repeat the element itself, with no group around it.
-            boolean wraps = entry.getNum_children() == 1
-                    && !entry.getName().equals("array")
-                    && !entry.getName().endsWith("_tuple");
-            return new DataType.Array(wraps ? field().type() : type(entry), true);
+            return new DataType.Array(wrapsElement(entry) ? field().type() : type(entry), true);
         }
         if (annotation == ConvertedType.MAP || annotation == ConvertedType.MAP_KEY_VALUE || logical.isSetMAP()) {
             elements.next();

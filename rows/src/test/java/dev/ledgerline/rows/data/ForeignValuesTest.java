@@ -151,6 +151,14 @@ class ForeignValuesTest {
         assertThat(cluster.select("FROM t")).containsExactly("(Zürich,)");
     }
 
+    /** Spark wrote the file with {@code spark.sql.parquet.writeLegacyFormat}. */
+    @Test
+    void listsOfTheOldKindKeepTheirShape() {
+        append("t", Path.of("src/test/resources/two-level-lists.parquet"));
+
+        assertThat(cluster.select("FROM t")).containsExactly("(1, [1, 2], [{'x': 1}], {k=[1.5]}, [[1]])");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"'heavy'", "1.5::DOUBLE", "[1]", "18446744073709551615::UBIGINT", "INTERVAL 1 DAY"})
     void aMistypedFileIsNamedWithTheRemedy(String value) {

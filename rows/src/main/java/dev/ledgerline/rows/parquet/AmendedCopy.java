@@ -1,0 +1,64 @@
+package dev.ledgerline.rows.parquet;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.rows.duck.Scratch;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
+
+/**
+ * A copy of a file under another footer, for the two declarations that DuckDB misreads. It would round a decimal of over
+ * 38 digits, which the copy declares as bytes, and it would unwrap the elements of an old list of structs with one field.
+ */
+final class AmendedCopy {
+    private AmendedCopy() {}
+
+    /** A schema that DuckDB reads the same pages rightly by. Mostly it equals the given one. */
+    static List<SchemaElement> amend(List<SchemaElement> schema) {
+        List<SchemaElement> amended = new ArrayList<>(schema.subList(0, 1));
+        for (int i = 1; i < schema.size(); i++) {
+            SchemaElement element = schema.get(i).deepCopy();
+            amended.add(element);
+            if (element.getNum_children() == 0 && StoredScalar.of(element).form() == StoredScalar.Form.WIDE_DECIMAL) {
+                element.unsetLogicalType();
+                element.unsetConverted_type();
+            } else if (StoredSchema.isList(schema.get(i - 1))
+                    && element.getNum_children() == 1
+                    && !StoredSchema.wrapsElement(element)
+                    && !element.isSetConverted_type()) {
+                // A required group changes no value's levels.
+                element.setName("list");
+                amended.add(new SchemaElement("element")
+                        .setRepetition_type(FieldRepetitionType.REQUIRED)
+                        .setNum_children(1));
+            }
+        }
+        return amended;
+    }
+
+    /** Copies the file to scratch space, and ends the copy with a second footer that has this schema. */
+    static Path of(ParquetFile file, List<SchemaElement> schema, Scratch scratch) {
+        Path copy = scratch.newPath();
+        try (OutputStream out = Files.newOutputStream(copy)) {
+            FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(RawFooter.bytesOf(file.path())));
+            ByteArrayOutputStream amended = new ByteArrayOutputStream();
+            Util.writeFileMetaData(footer.setSchema(schema), amended);
+            Files.copy(file.path(), out);
+            amended.writeTo(out);
+            out.write(RawFooter.trailer(amended.size()));
+            return copy;
+        } catch (IOException e) {
+            throw new LedgerlineException(ErrorCode.INTERNAL, "Cannot copy " + file.name() + " to read it: " + e, e);
+        }
+    }
+}
