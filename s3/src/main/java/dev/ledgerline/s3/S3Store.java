@@ -3,22 +3,26 @@ package dev.ledgerline.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Names;
-import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.Span;
+import dev.ledgerline.core.store.SpilledUpload;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Upload;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
@@ -31,33 +35,30 @@ final class S3Store implements Store {
     private static final int LONGEST_KEY_BYTES = 1024;
 
     private static final long USUAL_WHOLE_READ_BYTES = 64 << 10;
+    private static final int BUFFER_BYTES = 32 << 10;
 
     private final Bucket bucket;
     private final Deletions deletions;
-    private final @Nullable RangeCache cache;
-    private final @Nullable KeptCopies copies;
 
-    S3Store(Bucket bucket, @Nullable Resources resources) {
+    S3Store(Bucket bucket) {
         this.bucket = bucket;
         this.deletions = new Deletions(bucket);
-        this.cache = resources == null ? null : new RangeCache(bucket, resources);
-        this.copies = resources == null || cache == null ? null : new KeptCopies(bucket, cache, resources);
     }
 
     @Override
     public boolean create(String name, ByteBuffer... content) {
         long length = Stream.of(content).mapToLong(ByteBuffer::remaining).sum();
-        return bucket.putIfAbsent(Names.checked(name), length, () -> ContentStream.of(content));
+        return bucket.putIfAbsent(Names.checked(name), length, () -> streamOf(content));
     }
 
     @Override
     public void createOnce(String name, ByteBuffer content) {
-        bucket.putOnce(Names.checked(name), content.remaining(), () -> ContentStream.of(content));
+        bucket.putOnce(Names.checked(name), content.remaining(), () -> streamOf(content));
     }
 
     @Override
     public Upload upload(String name) {
-        return new S3Upload(bucket, Names.checked(name), cache);
+        return SpilledUpload.inTemporaryFolder(this, name);
     }
 
     @Override
@@ -78,7 +79,7 @@ final class S3Store implements Store {
         if (offset < 0) {
             throw CorruptException.shorterThan(name, offset + length);
         }
-        if (length == 0 || (cache != null && cache.read(name, offset, into, at, length))) {
+        if (length == 0) {
             return;
         }
         long received =
@@ -89,32 +90,22 @@ final class S3Store implements Store {
     }
 
     @Override
-    public void readAhead(String name, long offset, long length) {
-        if (cache != null) {
-            cache.readAhead(name, offset, length);
-        }
+    public long stream(String name, Span range, Sink sink) {
+        return bucket.getRange(Names.checked(name), range.offset(), range.length(), body -> {
+            if (body.length() == 0) {
+                throw CorruptException.shorterThan(name, range.offset() + 1);
+            }
+            byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, body.length())];
+            for (Span piece : new Span(range.offset(), body.length()).pieces(buffer.length)) {
+                sink.accept(piece.offset(), buffer, body.read(buffer, 0, (int) piece.length()), body.objectBytes());
+            }
+            return body.objectBytes();
+        });
     }
 
     @Override
     public boolean isRemote() {
         return true;
-    }
-
-    @Override
-    public void fetchAll(List<Range> ranges) {
-        if (cache != null) {
-            cache.fetchAll(ranges);
-        }
-    }
-
-    @Override
-    public boolean keep(String name, String owner, Supplier<List<Span>> spans, byte @Nullable [] whole) {
-        return copies != null && copies.keep(Names.checked(name), owner, spans, whole);
-    }
-
-    @Override
-    public @Nullable Copy copyOf(String name) {
-        return copies == null ? null : copies.find(name);
     }
 
     @Override
@@ -127,14 +118,7 @@ final class S3Store implements Store {
     public void makeDurable(String name) {}
 
     @Override
-    public void distrust(String name) {
-        if (cache != null) {
-            cache.forget(name);
-        }
-        if (copies != null) {
-            copies.forget(name);
-        }
-    }
+    public void distrust(String name) {}
 
     /** Keys that end with a slash are the folder markers of consoles, and no objects. */
     @Override
@@ -183,11 +167,9 @@ final class S3Store implements Store {
     /** A longer name can be no object's, and S3 would refuse its whole batch. */
     @Override
     public boolean delete(List<String> names) {
-        boolean settled = deletions.delete(names.stream()
+        return deletions.delete(names.stream()
                 .filter(name -> Names.checked(name).getBytes(UTF_8).length <= LONGEST_KEY_BYTES)
                 .toList());
-        names.forEach(this::distrust);
-        return settled;
     }
 
     /** Every answer is dated, and an empty listing is a cheap one. */
@@ -207,7 +189,6 @@ final class S3Store implements Store {
         return bucket.location();
     }
 
-    /** Data files pass by the cache, which is for metadata. */
     @Override
     public void putFile(String name, Path source) {
         try {
@@ -229,9 +210,16 @@ final class S3Store implements Store {
 
     private static InputStream open(Path file) {
         try {
-            return Files.newInputStream(file);
+            return new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    /** Each attempt takes a new one. */
+    private static InputStream streamOf(ByteBuffer... pieces) {
+        return new SequenceInputStream(Collections.enumeration(Stream.of(pieces)
+                .map(piece -> new ByteBufferBackedInputStream(piece.duplicate()))
+                .toList()));
     }
 }

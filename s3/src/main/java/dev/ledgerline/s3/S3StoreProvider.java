@@ -1,12 +1,10 @@
 package dev.ledgerline.s3;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreProvider;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** Opens {@code s3://bucket/prefix}, with the endpoint, region and credentials that the AWS environment names. */
@@ -19,11 +17,11 @@ public final class S3StoreProvider implements StoreProvider {
     }
 
     @Override
-    public Store open(String location, @Nullable Resources resources) {
-        return open(location, resources, S3Clients.fromEnvironment());
+    public Store open(String location) {
+        return open(location, S3Clients.fromEnvironment());
     }
 
-    static Store open(String location, @Nullable Resources resources, S3Client client) {
+    static Store open(String location, S3Client client) {
         Matcher parts = LOCATION.matcher(location);
         if (!parts.matches()) {
             throw LedgerlineException.badRequest("'" + location + "' names no bucket. Write s3://bucket/prefix.");
@@ -33,7 +31,7 @@ public final class S3StoreProvider implements StoreProvider {
             throw LedgerlineException.badRequest("'" + bucket
                     + "' is a directory bucket, which does not list objects in order. Use a general purpose bucket.");
         }
-        Store whole = new S3Store(new Bucket(client, bucket), resources);
+        Store whole = new S3Store(new Bucket(client, bucket));
         String prefix = parts.group(2);
         return prefix == null || prefix.isEmpty() ? whole : whole.under(prefix);
     }

@@ -105,7 +105,7 @@ class FetchedEntriesTest {
 
             assertThat(batch.sizes().get(rows.length - 1)).isEqualTo(ROWS - 1);
             assertThat(batch.streams()).hasSize(12);
-            assertThat((long) requests * CachedObject.CHUNK_BYTES).isLessThan(ref.bytes());
+            assertThat((long) requests * (256 << 10)).isLessThan(ref.bytes());
         }
     }
 

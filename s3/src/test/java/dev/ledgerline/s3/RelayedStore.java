@@ -2,6 +2,7 @@ package dev.ledgerline.s3;
 
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.store.BlockCache;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Stores;
@@ -34,7 +35,7 @@ final class RelayedStore implements AutoCloseable {
         owned = TestResources.create(64 << 20, spillCapBytes, platform, Cores.pool(4));
         resources = owned.resources();
         client = S3Server.clientFor(relay.endpoint());
-        store = S3StoreProvider.open(location, resources, client);
+        store = new BlockCache(S3StoreProvider.open(location, client), resources);
         direct = Stores.open(location);
     }
 

@@ -1,5 +1,6 @@
 package dev.ledgerline.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.envelope.Envelope;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
@@ -49,7 +51,11 @@ class SlicedBitmapsTest {
             Store store = storage(bucket).store();
 
             store.distrust(name(runs.get(2)));
-            ((KeptCopy) store.copyOf(name(runs.get(3)))).file().write(0, ByteBuffer.allocate(2 << 20));
+            byte[] location = (store.location() + "/" + name(runs.get(3))).getBytes(UTF_8);
+            bucket.resources
+                    .disk()
+                    .findCacheFile("copy1-" + UUID.nameUUIDFromBytes(location))
+                    .write(0, ByteBuffer.allocate(2 << 20));
 
             assertThat(askAll(runs, bucket)).containsExactly(runs.get(2), runs.get(3));
             assertThat(askAll(runs, bucket)).isEmpty();

@@ -25,7 +25,7 @@ class VersionedBucketTest {
 
     private final FaultyRelay relay = new FaultyRelay(SERVER);
     private final S3Client relayed = S3Server.clientFor(relay.endpoint());
-    private final Store store = S3StoreProvider.open(SERVER.newLocation(), null, relayed);
+    private final Store store = S3StoreProvider.open(SERVER.newLocation(), relayed);
     private final String bucket = URI.create(store.location()).getHost();
     private final S3Client client = S3Server.clientFor(SERVER.endpoint());
 

@@ -133,7 +133,7 @@ public final class MergeObjects {
 
     /** Hundreds of runs would otherwise be fetched one after another, as a search meets them. */
     void fetch(List<RunRef> runs) {
-        if (storage.store().isRemote()) {
+        if (storage.runs().isCached()) {
             storage.resources().cores().forEachBlocking(runs.size(), i -> storage.runs()
                     .fetchEntries(runs.get(i)));
         }

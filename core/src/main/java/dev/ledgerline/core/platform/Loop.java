@@ -2,6 +2,7 @@ package dev.ledgerline.core.platform;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A loop whose indexes any thread may take. Its owner waits only for indexes that were taken, never for a helper. */
 final class Loop {
+    private static final Duration LONG_WAIT = Duration.ofHours(1);
+
     private final int count;
     private final IoClass ioClass = IoClass.current();
     private final AtomicInteger next = new AtomicInteger();
@@ -54,10 +57,16 @@ final class Loop {
     }
 
     /** Ignores interrupts, because the jobs still running use buffers that the owner frees next. */
-    void complete() {
+    void complete(Platform platform) {
         runRemaining();
+        boolean interrupted = false;
         try (Trace.Span unused = Trace.awaitOthers()) {
-            finished.acquireUninterruptibly();
+            while (!platform.acquire(finished, LONG_WAIT)) {
+                interrupted |= Thread.interrupted();
+            }
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
         }
         job = null;
         Throwable thrown = failure.get();

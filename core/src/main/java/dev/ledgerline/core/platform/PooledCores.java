@@ -80,7 +80,7 @@ final class PooledCores implements Cores {
         for (int helper = 1; helper < Math.min(count, count()); helper++) {
             queue.add(priority, Trace.carry(() -> help(priority, loop)));
         }
-        loop.complete();
+        loop.complete(Platform.system());
     }
 
     /** Goes back into the queue whenever another job waits, so that a long loop delays it by one index at most. */
@@ -103,7 +103,7 @@ final class PooledCores implements Cores {
         while (workers < Math.min(count, STORE_THREADS) && offer(storeThreads, Trace.carry(loop::runRemaining))) {
             workers++;
         }
-        loop.complete();
+        loop.complete(Platform.system());
     }
 
     @Override

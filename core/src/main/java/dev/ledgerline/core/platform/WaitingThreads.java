@@ -1,28 +1,60 @@
 package dev.ledgerline.core.platform;
 
-import java.util.List;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Threads that wait for many reads at once, and end when they are idle. Thread-safe. */
+/** A bounded number of the platform's threads, which wait for many reads at once. Thread-safe. */
 public final class WaitingThreads {
-    /** Each caller waits for what it has queued, which bounds the queue. */
-    private final ThreadPoolExecutor threads;
+    private static final int QUEUED_PER_THREAD = 16;
 
-    public WaitingThreads(String name, int count) {
-        threads = new ThreadPoolExecutor(
-                count, count, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), job -> Daemons.named(name, job));
-        threads.allowCoreThreadTimeOut(true);
+    private final Platform platform;
+    private final int most;
+    private final Queue<Runnable> queue = new ArrayDeque<>();
+    private int running;
+
+    public WaitingThreads(Platform platform, int most) {
+        this.platform = platform;
+        this.most = most;
     }
 
-    /** Returns when all have run. The caller takes part, so that a few jobs do not wait behind someone else's hundreds. */
-    public void runAll(List<Runnable> jobs) {
-        List<FutureTask<Boolean>> tasks =
-                jobs.stream().map(job -> new FutureTask<>(job, true)).toList();
-        tasks.stream().skip(1).map(Trace::carry).forEach(threads::execute);
-        tasks.forEach(FutureTask::run);
-        tasks.forEach(Cores::await);
+    /** Runs a job in the caller's {@link IoClass} some time later, or not at all if the threads are far behind. */
+    public void offer(Runnable job) {
+        IoClass ioClass = IoClass.current();
+        synchronized (this) {
+            if (queue.size() >= QUEUED_PER_THREAD * most) {
+                return;
+            }
+            queue.add(() -> ioClass.run(job));
+            if (running == most) {
+                return;
+            }
+            running++;
+        }
+        platform.start(this::serve);
+    }
+
+    /** Runs {@code job} for each index, and waits. The caller takes part, so that a few never wait behind another's hundreds. */
+    public void forEach(int count, IntConsumer job) {
+        if (count == 0) {
+            return;
+        }
+        Loop loop = new Loop(count, job);
+        for (int helper = 1; helper < Math.min(count, most); helper++) {
+            offer(Trace.carry(loop::runRemaining));
+        }
+        loop.complete(platform);
+    }
+
+    private void serve() {
+        for (Runnable job = next(); job != null; job = next()) {
+            PooledCores.runLoggingFailure(job);
+        }
+    }
+
+    private synchronized @Nullable Runnable next() {
+        running -= queue.isEmpty() ? 1 : 0;
+        return queue.poll();
     }
 }

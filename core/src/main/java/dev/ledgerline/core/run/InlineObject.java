@@ -1,6 +1,5 @@
 package dev.ledgerline.core.run;
 
-import dev.ledgerline.core.store.Store;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,15 +40,6 @@ final class InlineObject extends RunObject {
 
     @Override
     void distrust() {}
-
-    @Override
-    void prefetch(long offset, long length) {}
-
-    @Override
-    @Nullable
-    Store remoteStore() {
-        return null;
-    }
 
     @Override
     RunObject uncached() {

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.store.CachedObject;
 import dev.ledgerline.core.store.SlowReads;
-import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
@@ -11,7 +11,7 @@ import org.roaringbitmap.RoaringBitmap;
  * serves dozens of reads in the time of one. For one thread, and one use.
  */
 public final class PageIn {
-    private record Segment(Run run, int part, RoaringBitmap rows, int firstRow, int endRow, Store.Copy copy) {}
+    private record Segment(Run run, int part, RoaringBitmap rows, int firstRow, int endRow, CachedObject copy) {}
 
     private final List<Segment> segments = new ArrayList<>();
 
@@ -30,8 +30,8 @@ public final class PageIn {
             int first = run.partFirstRow(part);
             int end = first
                     + Math.min(run.partRows(part), ((row - first) / Layout.SEGMENT_ROWS + 1) * Layout.SEGMENT_ROWS);
-            Store.Copy copy = run.object(part).copy();
-            if (copy != null) {
+            CachedObject copy = run.object(part).cached();
+            if (copy != null && copy.isKept()) {
                 segments.add(new Segment(run, part, rows, row, end, copy));
             }
             next = rows.nextValue(end);
@@ -48,7 +48,7 @@ public final class PageIn {
         for (long row = segment.firstRow; row >= 0 && row < segment.endRow; ) {
             int page = ((int) row - part.firstRow()) / Layout.PAGE_ROWS;
             byte[] bytes = new byte[pages.length(page)];
-            segment.copy.read(pages.offset(page), bytes, 0, bytes.length);
+            segment.copy.readKept(pages.offset(page), bytes, 0, bytes.length);
             row = segment.rows.nextValue(part.firstRow() + (page + 1) * Layout.PAGE_ROWS);
         }
     }

@@ -123,6 +123,11 @@ public final class Part {
         }
     }
 
+    /** Visits what a search reads before it reads a page: the filters and indexes. */
+    void visitFilters(Extents.Stretches visitor) {
+        footer.sections().forEachStretch(PartSections.leading(segments().zones()), visitor);
+    }
+
     /** Visits all of the object but its footer and its blocks: entry pages, filters, indexes and directories. */
     void visitAllButBlocks(Extents.Stretches visitor) {
         int segments = segments().zones();

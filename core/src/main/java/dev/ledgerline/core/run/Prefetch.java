@@ -1,8 +1,8 @@
 package dev.ledgerline.core.run;
 
-import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.CachedObject;
+import dev.ledgerline.core.store.Span;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -46,7 +46,7 @@ public final class Prefetch {
 
     /** The run if it is small and new to this process, as a busy table's are several times a second. */
     public void addIfSmall(Run run) {
-        if (run.isRemote() && Runs.isSmall(run.ref()) && run.object(0).copy() == null) {
+        if (run.isRemote() && Runs.isSmall(run.ref()) && !run.object(0).isKept()) {
             needs.add(new Need(run, 0, (part, out) -> {}, (part, out) -> {}));
         }
     }
@@ -58,7 +58,7 @@ public final class Prefetch {
         }
         for (long row = rows.nextValue(0); row >= 0; ) {
             int number = run.partOf((int) row);
-            if (run.object(number).copy() == null) {
+            if (!run.object(number).isKept()) {
                 needs.add(
                         new Need(run, number, Prefetch::visitEntryIndexes, (part, out) -> visitPages(part, rows, out)));
             }
@@ -95,7 +95,7 @@ public final class Prefetch {
     }
 
     private static void visitFirst(Run run, int number, Extents.Stretches out) {
-        if (Runs.isSmall(run.ref()) && run.object(number).copy() == null) {
+        if (Runs.isSmall(run.ref()) && !run.object(number).isKept()) {
             out.accept(0, run.ref().bytes());
         } else {
             run.visitFooter(number, out);
@@ -103,18 +103,13 @@ public final class Prefetch {
     }
 
     private void round(BiConsumer<Need, Extents.Stretches> step) {
-        IdentityHashMap<Store, List<Store.Range>> ranges = new IdentityHashMap<>();
+        List<CachedObject.Range> ranges = new ArrayList<>();
         for (Need need : needs) {
-            RunObject object = need.run.object(need.number);
-            Store store = Objects.requireNonNull(object.remoteStore());
-            step.accept(need, (offset, length) -> {
-                if (!object.isCopied(offset, length)) {
-                    ranges.computeIfAbsent(store, unused -> new ArrayList<>())
-                            .add(new Store.Range(object.name(), offset, length));
-                }
-            });
+            CachedObject object =
+                    Objects.requireNonNull(need.run.object(need.number).cached());
+            step.accept(need, (offset, length) -> ranges.add(new CachedObject.Range(object, new Span(offset, length))));
         }
-        ranges.forEach(Store::fetchAll);
+        CachedObject.fetchAll(ranges);
     }
 
     private static void visitEntryIndexes(Part part, Extents.Stretches out) {

@@ -89,7 +89,7 @@ public final class Run {
 
     /** Whether a read may cost a request, so that a {@link Prefetch} pays. */
     public boolean isRemote() {
-        return object(0).remoteStore() != null;
+        return object(0).cached() != null;
     }
 
     void visitFooter(int part, Extents.Stretches visitor) {

@@ -1,7 +1,8 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.store.CachedObject;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Span;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,19 +31,23 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
     abstract void distrust();
 
     /** Lets a slow store fetch a range in parallel, since most of it is about to be read. */
-    abstract void prefetch(long offset, long length);
+    final void prefetch(long offset, long length) {
+        CachedObject cached = cached();
+        if (cached != null) {
+            cached.readAhead(new Span(offset, length));
+        }
+    }
 
-    /** The store, if reading it costs a request. */
-    abstract @Nullable Store remoteStore();
-
-    /** What the local disk keeps of a remote object: at least all but its blocks. */
-    Store.@Nullable Copy copy() {
+    /** The object in its store's block cache, if the store has one. */
+    @Nullable
+    CachedObject cached() {
         return null;
     }
 
-    final boolean isCopied(long offset, long length) {
-        Store.Copy copy = copy();
-        return copy != null && copy.covers(offset, length);
+    /** Whether the local disk keeps all of it but its blocks. */
+    final boolean isKept() {
+        CachedObject cached = cached();
+        return cached != null && cached.isKept();
     }
 
     /** The same object, which reads every section anew and leaves the shared cache alone. */

@@ -1,15 +1,19 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.BlockCache;
+import dev.ledgerline.core.store.CachedObject;
 import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The runs in one store: a table's {@code _ledgerline} folder, or a spill. Thread-safe. */
@@ -19,6 +23,7 @@ public final class Runs {
 
     private static final int FETCHED_WHOLE_BYTES = 1 << 20;
     private static final int PARTS_FETCHED_AT_ONCE = 12;
+    private static final int DROPPED_PIECE_BYTES = 32 << 10;
 
     /** With its name and its share of the manifest. */
     private static final int OPEN_OBJECT_BYTES = 400;
@@ -56,6 +61,11 @@ public final class Runs {
         return resources;
     }
 
+    /** Whether the store has a block cache, because reading it costs requests. */
+    public boolean isCached() {
+        return store instanceof BlockCache;
+    }
+
     /** Reads nothing yet. */
     public Run open(RunRef ref) {
         Run inline = ref.inlineRun();
@@ -64,7 +74,7 @@ public final class Runs {
         }
         IntFunction<RunObject> opener = part -> new StoredObject(ref.id(), part, store, location, resources.cache());
         long bytes = (ref.parts() + 1L) * OPEN_OBJECT_BYTES + (long) ref.parts() * RecentEntries.MOST_BYTES_PER_PART;
-        if (!store.isRemote() || bytes > resources.cache().capacityBytes() / LARGEST_SHARE_OF_CACHE) {
+        if (!isCached() || bytes > resources.cache().capacityBytes() / LARGEST_SHARE_OF_CACHE) {
             return new Run(ref, opener);
         }
         // Finding an object's local copy costs more than reading a page from it, so plans share the open runs.
@@ -83,62 +93,39 @@ public final class Runs {
     }
 
     /**
-     * Has the store {@linkplain Store#keep keep} all but a run's statistics close, and waits. A small run is kept whole.
+     * Brings all but a run's statistics close, and waits: to the local disk through a block cache, and otherwise to the
+     * page cache. A small run is kept whole.
      *
      * @return false if there was no room for all of it
      */
     public boolean fetchEntries(RunRef ref) {
-        return fetchEntries(ref, PARTS_FETCHED_AT_ONCE, () -> {});
+        return fetch(ref, Part::visitAllButBlocks);
     }
 
-    /** Like {@link #fetchEntries}, with one request at a time. */
-    public void fetchEntriesInTurn(RunRef ref, Runnable afterPart) {
-        fetchEntries(ref, 1, afterPart);
-    }
-
-    private boolean fetchEntries(RunRef ref, int partsAtOnce, Runnable afterPart) {
-        if (ref.isInline()) {
-            return true;
-        }
-        if (isKeptWhole(ref)) {
-            return keep(ref, 0, null, out -> out.accept(0, ref.bytes()));
-        }
-        Run run = open(ref);
-        if (run.hasManifest() && !keep(ref, Layout.MANIFEST, null, out -> visitManifest(ref, out))) {
-            return false;
-        }
-        AtomicInteger next = new AtomicInteger();
-        AtomicBoolean fits = new AtomicBoolean(true);
-        resources.cores().forEachBlocking(Math.min(ref.parts(), partsAtOnce), fetcher -> {
-            for (int part = next.getAndIncrement(); part < ref.parts() && fits.get(); part = next.getAndIncrement()) {
-                fits.compareAndSet(true, keepEntries(run, part, null));
-                afterPart.run();
-            }
-        });
-        return fits.get();
+    /** Like {@link #fetchEntries}, for a run in which searches seldom find anything. */
+    public boolean fetchFilters(RunRef ref) {
+        return fetch(ref, Part::visitFilters);
     }
 
     /**
-     * Like {@link #fetchEntries}, for a run whose statistics are about to be read once. One of up to {@link
-     * #SMALL_RUN_BYTES} comes in a single request and is returned in memory, so that they never reach the disk.
+     * Opens a run whose statistics are about to be read once. One of up to {@link #SMALL_RUN_BYTES} that is not here yet
+     * comes in a single request and is returned in memory, so that only its entries reach the disk.
      */
     public Run fetchForOneReading(RunRef ref) {
-        if (ref.isInline() || !isSmall(ref) || isKeptWhole(ref)) {
-            fetchEntries(ref);
-            return open(ref);
+        Run stored = open(ref);
+        CachedObject cached =
+                isSmall(ref) && !isKeptWhole(ref) ? stored.object(0).cached() : null;
+        if (cached == null || cached.isKept()) {
+            return stored;
         }
-        String name = Layout.objectName(ref.id(), 0);
-        byte[] whole = store.read(name);
-        if (whole == null) {
-            throw CorruptException.missing(name);
-        }
+        byte[] whole = cached.readOnce((int) ref.bytes());
         InlineObject object = new InlineObject(ref.id(), whole);
         Run run = new Run(ref, part -> object);
-        keepEntries(run, 0, whole);
+        keep(stored, 0, whole, out -> visit(run, 0, Part::visitAllButBlocks, out));
         return run;
     }
 
-    static boolean isSmall(RunRef ref) {
+    public static boolean isSmall(RunRef ref) {
         return ref.parts() == 1 && ref.bytes() <= SMALL_RUN_BYTES;
     }
 
@@ -147,27 +134,56 @@ public final class Runs {
         return isSmall(ref) && (ref.bytes() <= FETCHED_WHOLE_BYTES || ref.rows() <= Layout.BLOCK_ROWS);
     }
 
-    private static void visitManifest(RunRef ref, Extents.Stretches out) {
-        ref.visitFooter((offset, length) -> out.accept(0, offset + length));
-    }
-
-    private boolean keepEntries(Run run, int part, byte @Nullable [] whole) {
-        return keep(run.ref(), part, whole, out -> {
-            run.part(part).visitAllButBlocks(out);
-            run.visitFooter(part, out);
+    private boolean fetch(RunRef ref, BiConsumer<Part, Extents.Stretches> wanted) {
+        if (ref.isInline()) {
+            return true;
+        }
+        Run run = open(ref);
+        if (isKeptWhole(ref)) {
+            return keep(run, 0, null, out -> out.accept(0, ref.bytes()));
+        }
+        if (run.hasManifest()
+                && !keep(
+                        run,
+                        Layout.MANIFEST,
+                        null,
+                        out -> ref.visitFooter((offset, length) -> out.accept(0, offset + length)))) {
+            return false;
+        }
+        AtomicInteger next = new AtomicInteger();
+        AtomicBoolean fits = new AtomicBoolean(true);
+        resources.cores().forEachBlocking(Math.min(ref.parts(), PARTS_FETCHED_AT_ONCE), fetcher -> {
+            for (int i = next.getAndIncrement(); i < ref.parts() && fits.get(); i = next.getAndIncrement()) {
+                int part = i;
+                fits.compareAndSet(true, keep(run, part, null, out -> visit(run, part, wanted, out)));
+            }
         });
+        return fits.get();
     }
 
-    private boolean keep(RunRef ref, int part, byte @Nullable [] whole, Consumer<Extents.Stretches> stretches) {
-        return store.keep(
-                Layout.objectName(ref.id(), part),
-                ref.id().toString(),
-                () -> {
-                    List<Store.Span> spans = new ArrayList<>();
-                    stretches.accept((offset, length) -> spans.add(new Store.Span(offset, length)));
-                    return Store.Span.joined(spans, 0);
-                },
-                whole);
+    private static void visit(Run run, int part, BiConsumer<Part, Extents.Stretches> wanted, Extents.Stretches out) {
+        wanted.accept(run.part(part), out);
+        run.visitFooter(part, out);
+    }
+
+    private boolean keep(Run run, int part, byte @Nullable [] whole, Consumer<Extents.Stretches> stretches) {
+        Supplier<List<Span>> spans = () -> {
+            List<Span> visited = new ArrayList<>();
+            stretches.accept((offset, length) -> visited.add(new Span(offset, length)));
+            return Span.joined(visited, 0);
+        };
+        RunObject object = run.object(part);
+        CachedObject cached = object.cached();
+        if (cached != null) {
+            return cached.keep(run.ref().id().toString(), spans, whole);
+        }
+        // Reading a range and dropping it leaves it in the page cache.
+        byte[] dropped = new byte[(int) Math.min(DROPPED_PIECE_BYTES, run.ref().bytes())];
+        for (Span span : spans.get()) {
+            span.pieces(dropped.length)
+                    .forEach(piece -> store.read(object.name(), piece.offset(), dropped, 0, (int) piece.length()));
+        }
+        return true;
     }
 
     public void delete(RunRef ref) {

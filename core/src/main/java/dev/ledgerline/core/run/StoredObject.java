@@ -1,6 +1,8 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.memory.Cache;
+import dev.ledgerline.core.store.BlockCache;
+import dev.ledgerline.core.store.CachedObject;
 import dev.ledgerline.core.store.Store;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ final class StoredObject extends RunObject {
     /** Made on first use, which a look-up in the cache does not need. A race does no harm. */
     private @Nullable String name;
 
-    private volatile Store.@Nullable Copy copy;
+    private volatile @Nullable CachedObject cached;
 
     /** With the location, since a copied table has runs of the same names. */
     private record Key(long runHigh, long runLow, int part, int number, String location) {
@@ -60,20 +62,23 @@ final class StoredObject extends RunObject {
     @Override
     void read(long offset, int length, ByteSink buffer, ByteSource into) {
         buffer.reserve(length + ByteSource.SLACK_BYTES);
-        Store.Copy near = copy();
-        if (near == null || !near.read(offset, buffer.bytes, 0, length)) {
+        // An uncached object is read to learn what the store holds, which a kept copy does not tell.
+        CachedObject near = cache == null ? null : cached();
+        if (near == null) {
             store.read(name(), offset, buffer.bytes, 0, length);
+        } else {
+            near.read(offset, buffer.bytes, 0, length);
         }
         into.wrap(buffer.bytes, 0, length);
     }
 
-    /** An uncached object is read to learn what the store holds. */
     @Override
-    Store.@Nullable Copy copy() {
-        Store.Copy known = copy;
-        if ((known == null || known.isGone()) && cache != null && store.isRemote()) {
-            known = store.copyOf(name());
-            copy = known;
+    @Nullable
+    CachedObject cached() {
+        CachedObject known = cached;
+        if (store instanceof BlockCache blocks && (known == null || known.isRetired())) {
+            known = blocks.object(name());
+            cached = known;
         }
         return known;
     }
@@ -81,19 +86,6 @@ final class StoredObject extends RunObject {
     @Override
     void distrust() {
         store.distrust(name());
-    }
-
-    @Override
-    void prefetch(long offset, long length) {
-        if (!isCopied(offset, length)) {
-            store.readAhead(name(), offset, length);
-        }
-    }
-
-    @Override
-    @Nullable
-    Store remoteStore() {
-        return store.isRemote() ? store : null;
     }
 
     @Override

@@ -126,15 +126,10 @@ public final class Planner implements AutoCloseable {
      * when it does. Works on the caller's thread, giving way to urgent work, and never fails.
      */
     public void prepare(Run newRun, List<MaskedRun> like) {
-        prepare(newRun, like, () -> {});
-    }
-
-    /** The same, with a call of {@code pause} after each small step. */
-    public void prepare(Run newRun, List<MaskedRun> like, Runnable pause) {
         if (Section.of(newRun).stream().anyMatch(Section::isWorthIndexing)) {
             List<Section> sections =
                     like.stream().flatMap(run -> Section.of(run.run()).stream()).toList();
-            workshop.indexer.prepare(newRun, sections, pause);
+            workshop.indexer.prepare(newRun, sections);
         }
     }
 

@@ -4,7 +4,10 @@ import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.store.BlockCache;
+import dev.ledgerline.core.store.CachedObject;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.Objects;
@@ -81,15 +84,17 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
             String name = objectName();
             // An earlier copy or handle may be what failed.
             store.distrust(name);
-            if (!store.isRemote()) {
-                return (offset, into) -> {
-                    store.read(name, offset, into, 0, into.length);
-                    return true;
-                };
+            if (store instanceof BlockCache cache) {
+                CachedObject cached = cache.object(name);
+                cached.keep(id.toString(), () -> List.of(new Span(0, object.length)), object);
+                return cached.isKept() ? (offset, into) -> cached.readKept(offset, into, 0, into.length) : null;
             }
-            store.keep(name, id.toString(), () -> List.of(new Store.Span(0, object.length)), object);
-            Store.Copy copy = store.copyOf(name);
-            return copy == null ? null : (offset, into) -> copy.read(offset, into, 0, into.length);
+            return store.isRemote()
+                    ? null
+                    : (offset, into) -> {
+                        store.read(name, offset, into, 0, into.length);
+                        return true;
+                    };
         }
 
         private byte[] fetch(Storage storage) {

@@ -16,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * A store in a directory, local or shared. Each object is a file, published by a hard link (see {@link PendingFile}).
  */
 final class DirectoryStore implements Store {
-    private static final int FETCHED_PIECE_BYTES = 32 << 10;
 
     private static final int LONGEST_STEP_BYTES = 255;
 
@@ -89,20 +87,6 @@ final class DirectoryStore implements Store {
             distrust(name);
             requireAbsent("read", path(name), failure);
             throw CorruptException.missing(name);
-        }
-    }
-
-    /** Reads the range and drops it, which leaves it in the system's page cache. */
-    @Override
-    public boolean keep(String name, String owner, Supplier<List<Span>> spans, byte @Nullable [] whole) {
-        spans.get().forEach(span -> readIntoPageCache(name, span.offset(), span.length()));
-        return true;
-    }
-
-    private void readIntoPageCache(String name, long offset, long length) {
-        byte[] piece = new byte[(int) Math.min(length, FETCHED_PIECE_BYTES)];
-        for (long done = 0; done < length; done += piece.length) {
-            read(name, offset + done, piece, 0, (int) Math.min(piece.length, length - done));
         }
     }
 

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Moves whole files between a local disk and any store, through one small buffer. */
+/** Moves whole files and long ranges into and out of any store, through one small buffer. */
 final class FileCopies {
     private static final int BUFFER_BYTES = 256 << 10;
 
@@ -41,5 +41,19 @@ final class FileCopies {
         } catch (IOException failure) {
             throw StoreException.failed("download to", target.toString(), failure);
         }
+    }
+
+    static long stream(Store store, String name, Span range, Store.Sink sink) {
+        long size = store.size(name);
+        if (size <= range.offset()) {
+            throw size < 0 ? CorruptException.missing(name) : CorruptException.shorterThan(name, range.offset() + 1);
+        }
+        Span present = new Span(range.offset(), Math.min(range.length(), size - range.offset()));
+        byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, present.length())];
+        for (Span piece : present.pieces(buffer.length)) {
+            store.read(name, piece.offset(), buffer, 0, (int) piece.length());
+            sink.accept(piece.offset(), buffer, (int) piece.length(), size);
+        }
+        return size;
     }
 }

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One folder of another store, which checks the joined names. */
@@ -53,34 +52,17 @@ final class FolderStore implements Store {
     }
 
     @Override
-    public void readAhead(String name, long offset, long length) {
-        parent.readAhead(prefix + name, offset, length);
-    }
-
-    @Override
-    public boolean isRemote() {
-        return parent.isRemote();
-    }
-
-    @Override
-    public boolean keep(String name, String owner, Supplier<List<Span>> spans, byte @Nullable [] whole) {
+    public long stream(String name, Span range, Sink sink) {
         try {
-            return parent.keep(prefix + name, owner, spans, whole);
+            return parent.stream(prefix + name, range, sink);
         } catch (CorruptException damage) {
             throw damage.renamed(name);
         }
     }
 
     @Override
-    public @Nullable Copy copyOf(String name) {
-        return parent.copyOf(prefix + name);
-    }
-
-    @Override
-    public void fetchAll(List<Range> ranges) {
-        parent.fetchAll(ranges.stream()
-                .map(range -> new Range(prefix + range.name(), range.offset(), range.length()))
-                .toList());
+    public boolean isRemote() {
+        return parent.isRemote();
     }
 
     @Override

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call on, for a decorator to change some. */
@@ -41,28 +40,13 @@ abstract class ForwardingStore implements Store {
     }
 
     @Override
-    public void readAhead(String name, long offset, long length) {
-        inner.readAhead(name, offset, length);
+    public long stream(String name, Span range, Sink sink) {
+        return inner.stream(name, range, sink);
     }
 
     @Override
     public boolean isRemote() {
         return inner.isRemote();
-    }
-
-    @Override
-    public boolean keep(String name, String owner, Supplier<List<Span>> spans, byte @Nullable [] whole) {
-        return inner.keep(name, owner, spans, whole);
-    }
-
-    @Override
-    public @Nullable Copy copyOf(String name) {
-        return inner.copyOf(name);
-    }
-
-    @Override
-    public void fetchAll(List<Range> ranges) {
-        inner.fetchAll(ranges);
     }
 
     @Override

@@ -28,6 +28,10 @@ final class LocalFile implements OpenFiles.Key {
         return size;
     }
 
+    synchronized Path path() {
+        return path;
+    }
+
     boolean isDeleted() {
         return deleted;
     }

@@ -68,6 +68,27 @@ final class ScheduledStore extends ForwardingStore {
     }
 
     @Override
+    public void read(String name, long offset, byte[] into, int at, int length) {
+        if (length == 0) {
+            return;
+        }
+        Sink copy = (from, bytes, count, size) -> System.arraycopy(bytes, 0, into, at + (int) (from - offset), count);
+        if (offset < 0 || stream(name, new Span(offset, length), copy) < offset + length) {
+            throw CorruptException.shorterThan(name, offset + length);
+        }
+    }
+
+    @Override
+    public long stream(String name, Span range, Sink sink) {
+        Gate gate = new Gate(sink);
+        try {
+            return hedged(name, Kind.READ, range.length(), () -> inner.stream(name, range, gate));
+        } finally {
+            gate.close();
+        }
+    }
+
+    @Override
     public long size(String name) {
         return hedged(name, Kind.READ, 0, () -> inner.size(name));
     }
@@ -122,6 +143,26 @@ final class ScheduledStore extends ForwardingStore {
             return call.get();
         } catch (NoAnswerException none) {
             throw StoreException.failed("reach", location() + "/" + name, none);
+        }
+    }
+
+    /** Lets the copies of a read share its sink, and shuts out one that is left behind. */
+    private static final class Gate implements Sink {
+        private @Nullable Sink sink;
+
+        Gate(Sink sink) {
+            this.sink = sink;
+        }
+
+        @Override
+        public synchronized void accept(long offset, byte[] bytes, int length, long objectBytes) {
+            if (sink != null) {
+                sink.accept(offset, bytes, length, objectBytes);
+            }
+        }
+
+        synchronized void close() {
+            sink = null;
         }
     }
 }

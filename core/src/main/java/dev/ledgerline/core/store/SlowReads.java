@@ -1,8 +1,7 @@
 package dev.ledgerline.core.store;
 
+import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.platform.WaitingThreads;
-import java.util.Collections;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 
 /**
@@ -24,7 +23,7 @@ public final class SlowReads {
     /** From about here, waiting for the slow ones in turn costs more than reading all of them twice. */
     private static final int SLOW_SHARE = ALL / 32;
 
-    private final WaitingThreads threads = new WaitingThreads("disk", THREADS);
+    private final WaitingThreads threads = new WaitingThreads(Platform.system(), THREADS);
 
     /** A moving average. A race only spoils a guess. */
     private int slowShare;
@@ -45,12 +44,6 @@ public final class SlowReads {
 
     /** Runs {@code job} for each index, with the caller taking part, and waits. */
     public void forEach(int count, IntConsumer job) {
-        AtomicInteger next = new AtomicInteger();
-        Runnable work = () -> {
-            for (int index = next.getAndIncrement(); index < count; index = next.getAndIncrement()) {
-                job.accept(index);
-            }
-        };
-        threads.runAll(Collections.nCopies(Math.min(count, THREADS), work));
+        threads.forEach(count, job);
     }
 }

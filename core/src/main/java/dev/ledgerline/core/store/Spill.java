@@ -2,8 +2,10 @@ package dev.ledgerline.core.store;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -111,9 +113,15 @@ public final class Spill implements Store, AutoCloseable {
     }
 
     /** Takes an object out of this spill and makes it an evictable cache file, without copying. Null if absent. */
-    public @Nullable CacheFile moveToCache(String name) {
+    @Nullable
+    CacheFile moveToCache(String name) {
         SpillFile removed = finished.remove(name);
         return removed == null ? null : removed.toCacheFile();
+    }
+
+    /** The file of a finished object that is not empty. */
+    Path pathOf(String name) {
+        return Objects.requireNonNull(finished.get(name)).file.path();
     }
 
     private SpillFile begin(String name) {

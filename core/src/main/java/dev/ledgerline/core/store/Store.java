@@ -2,11 +2,8 @@ package dev.ledgerline.core.store;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,38 +15,10 @@ public interface Store {
     /** An object that is read whole and is larger than this counts as damaged. */
     int LARGEST_WHOLE_READ_BYTES = 64 << 20;
 
-    /** Some bytes of an object. */
-    record Range(String name, long offset, long length) {}
-
-    /** Some of an object on the local disk, from which it may be evicted at any moment. Thread-safe. */
-    interface Copy {
-        boolean isGone();
-
-        boolean covers(long offset, long length);
-
-        /** Returns false if any of the range is not here. */
-        boolean read(long offset, byte[] into, int at, int length);
-    }
-
-    /** Some bytes of an object that goes without saying. */
-    record Span(long offset, long length) {
-        public long end() {
-            return offset + length;
-        }
-
-        /** In order, with those that lie up to {@code gapBytes} apart as one. */
-        public static List<Span> joined(List<Span> spans, long gapBytes) {
-            List<Span> joined = new ArrayList<>();
-            for (Span span : spans.stream()
-                    .sorted(Comparator.comparingLong(Span::offset))
-                    .toList()) {
-                boolean joins = !joined.isEmpty()
-                        && span.offset - joined.get(joined.size() - 1).end() <= gapBytes;
-                Span first = joins ? joined.remove(joined.size() - 1) : span;
-                joined.add(new Span(first.offset, Math.max(first.end(), span.end()) - first.offset));
-            }
-            return joined;
-        }
+    /** Takes the pieces of a range, one at a time. A piece may come more than once, and then in no order. */
+    interface Sink {
+        /** {@code bytes} are valid during this call. */
+        void accept(long offset, byte[] bytes, int length, long objectBytes);
     }
 
     /**
@@ -88,38 +57,19 @@ public interface Store {
      */
     void read(String name, long offset, byte[] into, int at, int length);
 
-    /** Says that a range is about to be read, so that a slow store can begin to fetch it in parallel. */
-    default void readAhead(String name, long offset, long length) {}
+    /**
+     * Hands {@code sink} a range of such an object, as far as the object goes, and returns the object's length.
+     *
+     * @throws CorruptException if the object is missing, or ends before the range begins
+     */
+    default long stream(String name, Span range, Sink sink) {
+        return FileCopies.stream(this, name, range, sink);
+    }
 
-    /** Whether a ranged read costs a request, unless its bytes have been fetched to the local disk. */
+    /** Whether a call is a request that takes milliseconds, and not a system call. */
     default boolean isRemote() {
         return false;
     }
-
-    /**
-     * Brings some of an object close, on the caller's thread. A remote store copies it to the local disk, where it
-     * outlives the process. A power cut can damage such a copy, so this is only for objects whose readers check sums
-     * and call {@link #distrust}.
-     *
-     * @param owner see {@link LocalDisk#hold}
-     * @param spans ascending and apart, and the same at every call; not asked for if the copy exists
-     * @param whole the object, if the caller has it at hand
-     * @return false if there was no room
-     */
-    default boolean keep(String name, String owner, Supplier<List<Span>> spans, byte @Nullable [] whole) {
-        return true;
-    }
-
-    /** What {@link #keep} has copied of an object, or null. Ranged reads do not look there. */
-    default @Nullable Copy copyOf(String name) {
-        return null;
-    }
-
-    /**
-     * Has a remote store fetch these ranges side by side, and waits. It may leave some out, and reports no failure: the
-     * read that follows asks again.
-     */
-    default void fetchAll(List<Range> ranges) {}
 
     /** An object's length, or -1 if there is none. Never answered from a cache. */
     long size(String name);

@@ -3,7 +3,6 @@ package dev.ledgerline.core.store;
 import dev.ledgerline.api.LedgerlineException;
 import java.nio.file.Path;
 import java.util.ServiceLoader;
-import org.jspecify.annotations.Nullable;
 
 /** Opens a store by its location: a directory, or {@code s3://bucket/prefix}. A store needs no closing. */
 public final class Stores {
@@ -11,15 +10,15 @@ public final class Stores {
 
     /** Without a local cache. Writes nothing. */
     public static Store open(String location) {
-        return find(location, null);
+        return find(location);
     }
 
     /**
-     * For a store of tables. It is checked before the first write, and the calls to a remote one are scheduled. Writes
+     * For a store of tables. It is checked before the first write, and a remote one is {@link #layered}. Writes
      * nothing.
      */
     public static Store open(String location, Resources resources) {
-        return checked(find(location, resources), resources);
+        return cached(checked(find(location), resources), resources);
     }
 
     /**
@@ -27,28 +26,39 @@ public final class Stores {
      * full one, is checked once it does.
      */
     public static Store openChecked(String location, Resources resources) {
-        CheckedStore store = checked(find(location, resources), resources);
+        CheckedStore store = checked(find(location), resources);
         store.checkIfWritable();
-        return store;
+        return cached(store, resources);
     }
 
-    /** Sends a store's calls through the process's scheduler if they are requests. A directory's are system calls. */
-    public static Store scheduled(Store store, Resources resources) {
+    /**
+     * Puts the I/O scheduler and a block cache in front of a remote store. A directory's calls are system calls, which the
+     * kernel schedules and caches.
+     */
+    public static Store layered(Store store, Resources resources) {
+        return cached(scheduled(store, resources), resources);
+    }
+
+    private static Store scheduled(Store store, Resources resources) {
         return store.isRemote() ? new ScheduledStore(store, resources.io()) : store;
+    }
+
+    private static Store cached(Store store, Resources resources) {
+        return store.isRemote() ? new BlockCache(store, resources) : store;
     }
 
     private static CheckedStore checked(Store store, Resources resources) {
         return new CheckedStore(scheduled(store, resources), new StoreCheck(store, resources.platform()));
     }
 
-    private static Store find(String location, @Nullable Resources resources) {
+    private static Store find(String location) {
         int schemeEnd = location.indexOf("://");
         if (schemeEnd < 0 && !location.isBlank()) {
             return DirectoryStore.open(Path.of(location));
         }
         for (StoreProvider provider : ServiceLoader.load(StoreProvider.class, Stores.class.getClassLoader())) {
             if (location.startsWith(provider.scheme() + "://")) {
-                return provider.open(location, resources);
+                return provider.open(location);
             }
         }
         throw LedgerlineException.badRequest("'" + location

@@ -1,7 +1,6 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
@@ -33,10 +32,9 @@ final class Chores {
     private final Router router;
     private final Feed feed;
     private final Recovery recovery;
-    private final Warmer warmer;
+    private final RunKeeper keeper;
     private final boolean hasPeers;
     private final SequencerWatch watch;
-    private final Understudy understudy;
     private final Map<String, Long> notBeforeNanos = new ConcurrentHashMap<>();
     private final AtomicLong failedRounds = new AtomicLong();
 
@@ -47,7 +45,7 @@ final class Chores {
             Router router,
             Feed feed,
             Recovery recovery,
-            Warmer warmer,
+            RunKeeper keeper,
             Peers peers) {
         this.root = root;
         this.table = table;
@@ -55,10 +53,9 @@ final class Chores {
         this.router = router;
         this.feed = feed;
         this.recovery = recovery;
-        this.warmer = warmer;
+        this.keeper = keeper;
         this.hasPeers = !peers.self().isEmpty();
         this.watch = new SequencerWatch(table, router, peers);
-        this.understudy = new Understudy(table);
     }
 
     /** Returns whether there was work. */
@@ -72,8 +69,8 @@ final class Chores {
     }
 
     /** Returns whether there was work. */
-    boolean warm(Compactor.Lane lane) {
-        return round("warming " + lane, () -> warmer.runDue(lane));
+    boolean warm(RunKeeper.Lane lane) {
+        return round("warming " + lane, () -> keeper.runDue(lane));
     }
 
     /** Keeps up with the log, so that the next request finds little to catch up on. */
@@ -94,10 +91,6 @@ final class Chores {
             desk.merges().tend();
             return true;
         });
-        round("rehearsal", () -> {
-            understudy.rehearse();
-            return true;
-        });
     }
 
     void watch() {
@@ -114,7 +107,7 @@ final class Chores {
             ifLeading("cleanup", desk -> {
                 rest("cleanup", Cleaner.period(state.definition()));
                 return Ballast.forFreeing(root).releasingOnFailure(() -> {
-                    IoClass.UPKEEP.run(desk.cleaner()::run);
+                    desk.cleaner().run();
                     return true;
                 });
             });
@@ -135,7 +128,7 @@ final class Chores {
                 state.upkeep().checkpointVersion(),
                 state.definition().checkpointInterval(),
                 state.files().runs().size(),
-                warmer.coldRows(state),
+                keeper.coldRows(state),
                 state.merges().size(),
                 state.sequencerAddress(),
                 table.head().leads(state),

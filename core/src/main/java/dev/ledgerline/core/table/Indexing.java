@@ -29,14 +29,10 @@ final class Indexing {
     }
 
     static void ahead(Storage storage, Planner planner, TableState state, List<Run> runs) {
-        ahead(storage, planner, state, runs, () -> {});
-    }
-
-    static void ahead(Storage storage, Planner planner, TableState state, List<Run> runs, Runnable pause) {
         List<MaskedRun> like = runs.isEmpty() ? List.of() : storage.open(state.files());
         for (Run run : runs) {
             try {
-                planner.prepare(run, like, pause);
+                planner.prepare(run, like);
             } catch (CorruptException e) {
                 // The state may be old. Whoever needs the object deals with its loss.
                 LOG.debug("Not indexing ahead: {}", e.detail());

@@ -172,10 +172,13 @@ public final class Ledger implements AutoCloseable {
         return compactDue(Compactor.Lane.LARGE) || small;
     }
 
-    /** Fetches at most one run of each size ahead of need for each table. Returns whether there was any. */
+    /** Fetches a few runs ahead of need for each table. Returns whether there was any. */
     public boolean warmDue() {
-        boolean small = warm(Compactor.Lane.SMALL);
-        return warm(Compactor.Lane.LARGE) || small;
+        boolean worked = false;
+        for (RunKeeper.Lane lane : RunKeeper.Lane.values()) {
+            worked |= warm(lane);
+        }
+        return worked;
     }
 
     /** One round of the light background work: following the logs, tending merges and sequencers, and cleanup. */
@@ -220,7 +223,7 @@ public final class Ledger implements AutoCloseable {
         return tables.all();
     }
 
-    boolean warm(Compactor.Lane lane) {
+    boolean warm(RunKeeper.Lane lane) {
         return forEachTable(chores -> chores.warm(lane));
     }
 

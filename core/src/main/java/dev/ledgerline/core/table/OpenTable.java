@@ -47,9 +47,9 @@ final class OpenTable {
         this.desks = new Desks(table, inTerm -> new Desk(inTerm, planner, maxTailBytes));
         this.router = new Router(table, peers, desks, recovery);
         this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
-        Warmer warmer = new Warmer(table, planner, router, peers);
-        this.scout = new Scout(table, warmer::isWarm);
-        this.chores = new Chores(root, table, desks, router, feed, recovery, warmer, peers);
+        RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
+        this.scout = new Scout(table, keeper::isLocal);
+        this.chores = new Chores(root, table, desks, router, feed, recovery, keeper, peers);
         this.compactionLeases = new CompactionLeases(table, router);
         this.leaseGate = new LeaseGate(resources.platform()::nanoTime);
         this.verification = new SharedJob<>(resources.platform(), () -> Verifier.verify(table));

@@ -3,6 +3,7 @@ package dev.ledgerline.core.upkeep;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.Witnesses;
@@ -76,7 +77,7 @@ public final class Cleaner {
             thin(announced, before.thinnedVersion());
         }
         if (after.floorSlot() > sweptSlot) {
-            new Sweep(table, after.floorSlot()).run();
+            IoClass.UPKEEP.run(new Sweep(table, after.floorSlot())::run);
             sweptSlot = after.floorSlot();
             LOG.debug("Cleaned {} up to version {}", table.name(), after.floorVersion());
         }

@@ -5,6 +5,7 @@ import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Shelf;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.replay.Relayout;
 import dev.ledgerline.core.run.MaskedRun;
@@ -249,20 +250,24 @@ public final class Compactor {
 
     private Relayout mergeFiles(List<LiveRun> inputs, Cores.Priority priority) {
         long bornSlot = slot();
-        Rewrite merged = inputs.stream().mapToLong(LiveRun::liveRows).sum() > LARGE_ROWS
-                ? offers.merge(inputs, bornSlot, priority)
-                : Rewrite.merging(storage, inputs, bornSlot, priority);
+        Rewrite merged = IoClass.UPKEEP.call(
+                () -> inputs.stream().mapToLong(LiveRun::liveRows).sum() > LARGE_ROWS
+                        ? offers.merge(inputs, bornSlot, priority)
+                        : Rewrite.merging(storage, inputs, bornSlot, priority));
         List<MaskedRun> like = storage.open(table.head().peek().files());
         for (LiveRun output : merged.outputs()) {
             RunRef run = output.ref();
             previews(Lane.of(run.rows()))
-                    .show(run, () -> planner.prepare(storage.runs().open(run), like));
+                    .show(
+                            run,
+                            () -> IoClass.FILL_AHEAD.run(
+                                    () -> planner.prepare(storage.runs().open(run), like)));
         }
         return Relayout.ofFiles(bornSlot, merged);
     }
 
     private Relayout mergeRecords(Shelf shelf, List<DatedRun> inputs, Cores.Priority priority) {
-        return Relayout.mergingRecords(storage, shelf, inputs, slot(), priority);
+        return IoClass.UPKEEP.call(() -> Relayout.mergingRecords(storage, shelf, inputs, slot(), priority));
     }
 
     private long slot() {

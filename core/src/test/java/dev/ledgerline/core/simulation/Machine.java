@@ -23,7 +23,7 @@ final class Machine implements Platform {
         this.address = address;
         this.tasks = new Scheduler.Group(address);
         this.store = world.store.newProcess();
-        this.resources = world.resources(this);
+        this.resources = world.resources(this, address);
         store.onEveryStep(step -> world.takeStep(this, step));
         resetClock();
     }

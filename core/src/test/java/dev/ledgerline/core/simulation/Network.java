@@ -52,7 +52,7 @@ final class Network {
             machine.store.moveFarAway();
         }
         Ledger ledger =
-                new Ledger(Stores.scheduled(machine.store, machine.resources), machine.resources, peersOf(machine));
+                new Ledger(Stores.layered(machine.store, machine.resources), machine.resources, peersOf(machine));
         Coordinator replaced = coordinators.put(address, new Coordinator(machine, ledger));
         if (replaced != null) {
             replaced.machine.crash();

@@ -8,7 +8,9 @@ import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.ManualClock;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 
 /** What all parts of one simulation share. */
@@ -28,7 +30,7 @@ final class World implements AutoCloseable {
     final Referee referee;
     final Faults faults;
 
-    private final LocalDisk disk = LocalDisk.temporary(1 << 30);
+    private final Map<String, LocalDisk> disks = new HashMap<>();
     private long leaptNanos;
 
     World(long seed) {
@@ -43,6 +45,13 @@ final class World implements AutoCloseable {
     }
 
     Resources resources(Platform platform) {
+        return resources(platform, "");
+    }
+
+    /** A coordinator has a disk of its own, which outlasts its crashes. The other processes share one. */
+    Resources resources(Platform platform, String address) {
+        LocalDisk disk = disks.computeIfAbsent(
+                address.startsWith("coordinator") ? address : "", unused -> LocalDisk.temporary(1 << 30));
         return Resources.of(platform, Cores.inline(), HEAP_BYTES, disk);
     }
 
@@ -84,6 +93,6 @@ final class World implements AutoCloseable {
 
     @Override
     public void close() {
-        disk.close();
+        disks.values().forEach(LocalDisk::close);
     }
 }

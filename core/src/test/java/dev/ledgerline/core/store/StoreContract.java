@@ -114,7 +114,13 @@ public abstract class StoreContract {
         store.distrust("runs/part");
         assertRangesReadBack("runs/part", content);
         store.distrust("runs/part");
-        store.readAhead("runs/part", 0, size + 1_000_000L);
+        byte[] streamed = new byte[size];
+        Store.Sink sink = (offset, bytes, length, total) -> System.arraycopy(bytes, 0, streamed, (int) offset, length);
+        if (size > 0) {
+            assertThat(store.stream("runs/part", new Span(0, size + 1_000_000L), sink))
+                    .isEqualTo(size);
+        }
+        assertThat(streamed).isEqualTo(content);
         assertThat(range("runs/part", 0, size)).isEqualTo(content);
     }
 

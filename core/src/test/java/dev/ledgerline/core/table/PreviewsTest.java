@@ -57,7 +57,7 @@ class PreviewsTest {
         warm();
         cluster.clock.onNextSleepOf(SEQUENCER_POLL, () -> {
             cluster.clock.advance(Previews.ASK_EVERY);
-            follower.ledger.warm(Lane.SMALL);
+            follower.ledger.warm(RunKeeper.Lane.SMALL);
         });
 
         assertThat(compact()).isGreaterThan(Previews.ASK_EVERY.multipliedBy(2));
@@ -121,7 +121,7 @@ class PreviewsTest {
         cluster.clock.advance(Previews.ASK_EVERY);
         boolean worked = true;
         while (worked) {
-            worked = follower.ledger.warm(Lane.SMALL);
+            worked = follower.ledger.warm(RunKeeper.Lane.SMALL);
         }
     }
 

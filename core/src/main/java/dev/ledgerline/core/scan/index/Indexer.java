@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.scan.index.BuildQueue.Job;
 import dev.ledgerline.core.scan.interval.FacetStreams;
@@ -80,7 +81,7 @@ public final class Indexer implements AutoCloseable {
     }
 
     /** Gives a new run, on the caller's thread, the indexes in use that any of {@code like} has. */
-    public void prepare(Run run, List<Section> like, Runnable pause) {
+    public void prepare(Run run, List<Section> like) {
         long now = resources.platform().nanoTime();
         lastUseNanos.values().removeIf(used -> now - used > INTEREST.toNanos());
         // Chosen first, since the new indexes may displace those of the runs that this one replaces.
@@ -91,7 +92,7 @@ public final class Indexer implements AutoCloseable {
         resources.disk().hold("indexing " + owner, Set.of(owner));
         try (Workspace workspace = new Workspace(resources.memory())) {
             for (FacetStreams streams : wanted) {
-                Section.of(run).forEach(section -> build(new Job(section, streams), workspace, pause));
+                Section.of(run).forEach(section -> build(new Job(section, streams), workspace));
             }
         } finally {
             resources.disk().hold("indexing " + owner, Set.of());
@@ -149,7 +150,7 @@ public final class Indexer implements AutoCloseable {
                 return false;
             }
             try {
-                build(job, workspace, () -> {});
+                (isAwaited() ? IoClass.FOREGROUND : IoClass.FILL_AHEAD).run(() -> build(job, workspace));
             } catch (Error fatal) {
                 workspace.close();
                 queue.builderDied();
@@ -163,10 +164,10 @@ public final class Indexer implements AutoCloseable {
     }
 
     /** An index is never needed, so a failure only costs speed; a plan that meets the same trouble reports it. */
-    private void build(Job job, Workspace workspace, Runnable pause) {
+    private void build(Job job, Workspace workspace) {
         try {
             long bytes = Math.min(MOST_BUILD_BYTES, memoryBytes / mostBuilders());
-            indexes.build(job.section(), job.streams(), workspace, bytes, () -> betweenSlices(pause));
+            indexes.build(job.section(), job.streams(), workspace, bytes, this::betweenSlices);
         } catch (RuntimeException failure) {
             if (failure instanceof LedgerlineException refusal && refusal.code() == ErrorCode.BUSY) {
                 queue.allowRetry(job);
@@ -177,11 +178,10 @@ public final class Indexer implements AutoCloseable {
         }
     }
 
-    private void betweenSlices(Runnable pause) {
+    private void betweenSlices() {
         if (closed) {
             throw LedgerlineException.busy("The planner is closing. Try another coordinator.");
         }
-        pause.run();
         resources.cores().yieldToUrgent();
     }
 

@@ -1,15 +1,9 @@
-package dev.ledgerline.s3;
+package dev.ledgerline.core.store;
 
 import static dev.ledgerline.core.store.StoreContract.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Resources;
-import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.Store.Span;
-import dev.ledgerline.core.store.Stores;
-import dev.ledgerline.core.store.Upload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -23,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class KeptCopiesTest {
+class KeptSpansTest {
     private static final byte[] CONTENT = randomBytes(2_000_000);
     private static final List<Span> SPANS =
             List.of(new Span(10, 100_000), new Span(150_000, 7), new Span(1_900_000, 100_000));
@@ -31,15 +25,14 @@ class KeptCopiesTest {
     @TempDir
     Path directory;
 
-    private final String location = S3Server.shared().newLocation();
-    private final Store direct = Stores.open(location);
+    private final Store direct = new MemoryStore();
     private Resources resources;
-    private Store store;
+    private BlockCache store;
 
     @BeforeEach
     void start() {
         resources = Resources.open(64 << 20, directory, 4 << 20);
-        store = Stores.open(location, resources);
+        store = new BlockCache(direct, resources);
         direct.create("part", ByteBuffer.wrap(CONTENT));
     }
 
@@ -50,13 +43,13 @@ class KeptCopiesTest {
 
     @Test
     void aCopyTakesOnlyItsOwnBytesAndOutlivesTheProcess() {
-        assertThat(store.keep("part", "run", () -> SPANS, null)).isTrue();
+        assertThat(store.object("part").keep("run", () -> SPANS, null)).isTrue();
         assertThat(resources.disk().cacheBytes()).isLessThan(200_007 + 4096);
         assertReads("part", new Span(100_000, 60_000));
         restart();
         direct.delete(List.of("part"));
 
-        assertThat(store.keep("part", "run", List::of, null)).isTrue();
+        assertThat(store.object("part").keep("run", List::of, null)).isTrue();
         SPANS.forEach(span -> assertCopied("part", span));
         assertCopied("part", new Span(150_003, 2));
         assertNotCopied(store, new Span(100_000, 60_000));
@@ -64,14 +57,14 @@ class KeptCopiesTest {
     }
 
     @Test
-    void anUploadIsCopiedWithoutAskingS3() {
+    void anUploadIsCopiedWithoutAskingTheStore() {
         try (Upload upload = store.upload("own")) {
             upload.write(ByteBuffer.wrap(CONTENT));
             upload.finish();
         }
         direct.delete(List.of("own"));
 
-        store.keep("own", "run", () -> SPANS, null);
+        store.object("own").keep("run", () -> SPANS, null);
         restart();
 
         SPANS.forEach(span -> assertCopied("own", span));
@@ -80,7 +73,7 @@ class KeptCopiesTest {
     @Test
     void aHeldCopyOutlastsWhatIsOnlyRead() {
         resources.disk().hold("table", Set.of("run"));
-        store.keep("part", "run", () -> SPANS, null);
+        store.object("part").keep("run", () -> SPANS, null);
         direct.delete(List.of("part"));
 
         for (int other = 0; other < 4; other++) {
@@ -98,13 +91,13 @@ class KeptCopiesTest {
         List<String> names = List.of("a", "b", "c");
         names.forEach(name -> direct.create(name, ByteBuffer.wrap(CONTENT)));
 
-        assertThat(names.stream().map(name -> store.keep(name, "run", () -> whole, null)))
+        assertThat(names.stream().map(name -> store.object(name).keep("run", () -> whole, null)))
                 .containsExactly(true, true, false);
     }
 
     @Test
     void aDistrustedCopyDoesNotComeBack() {
-        store.keep("part", "run", () -> SPANS, null);
+        store.object("part").keep("run", () -> SPANS, null);
         restart();
         store.distrust("part");
         restart();
@@ -115,16 +108,16 @@ class KeptCopiesTest {
 
     @Test
     void anotherStoreDoesNotSeeTheCopy() {
-        store.keep("part", "run", () -> SPANS, null);
+        store.object("part").keep("run", () -> SPANS, null);
         restart();
 
-        assertNotCopied(Stores.open(S3Server.shared().newLocation(), resources), SPANS.get(0));
+        assertNotCopied(new BlockCache(direct.under("other"), resources), SPANS.get(0));
     }
 
     @Test
     void aCopyThatIsCutShortOrHasADamagedTableIsDropped() throws IOException {
         for (int fromEnd = 1; fromEnd <= 32; fromEnd++) {
-            store.keep("part", "run", () -> SPANS, null);
+            store.object("part").keep("run", () -> SPANS, null);
             Path file = copies().get(0);
             byte[] bytes = Files.readAllBytes(file);
             bytes[bytes.length - fromEnd] ^= 1;
@@ -138,7 +131,7 @@ class KeptCopiesTest {
 
     @Test
     void aShortObjectLeavesNoCopy() throws IOException {
-        assertThatThrownBy(() -> store.keep("part", "run", () -> List.of(new Span(1_999_000, 2000)), null))
+        assertThatThrownBy(() -> store.object("part").keep("run", () -> List.of(new Span(1_999_000, 2000)), null))
                 .isInstanceOf(CorruptException.class);
 
         assertThat(resources.disk().cacheBytes()).isZero();
@@ -153,7 +146,7 @@ class KeptCopiesTest {
     private void restart() {
         stop();
         resources = Resources.open(64 << 20, directory, 4 << 20);
-        store = Stores.open(location, resources);
+        store = new BlockCache(direct, resources);
     }
 
     private void assertReads(String name, Span span) {
@@ -164,13 +157,14 @@ class KeptCopiesTest {
 
     private void assertCopied(String name, Span span) {
         byte[] bytes = new byte[(int) span.length()];
-        assertThat(store.copyOf(name).read(span.offset(), bytes, 0, bytes.length))
+        assertThat(store.object(name).readKept(span.offset(), bytes, 0, bytes.length))
                 .isTrue();
         assertThat(bytes).isEqualTo(Arrays.copyOfRange(CONTENT, (int) span.offset(), (int) span.end()));
     }
 
-    private static void assertNotCopied(Store store, Span span) {
-        Store.Copy copy = store.copyOf("part");
-        assertThat(copy != null && copy.covers(span.offset(), span.length())).isFalse();
+    private static void assertNotCopied(BlockCache store, Span span) {
+        byte[] bytes = new byte[(int) span.length()];
+        assertThat(store.object("part").readKept(span.offset(), bytes, 0, bytes.length))
+                .isFalse();
     }
 }

@@ -7,10 +7,12 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.scan.KeyRange;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.BlockCache;
 import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.TestResources;
-import dev.ledgerline.core.upkeep.Compactor.Lane;
+import dev.ledgerline.core.table.RunKeeper.Lane;
 import java.io.ByteArrayInputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -18,23 +20,25 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class WarmerTest {
+class RunKeeperTest {
     private static final int FILES = 80_000;
     private static final long HEAP_BYTES = 256L << 20;
 
     private record Stretch(String name, long from, long to) {
-        boolean covers(Stretch other) {
-            return name.equals(other.name) && from <= other.from && other.to <= to;
+        boolean isOfFirstPart() {
+            return name.endsWith(".0");
+        }
+
+        Span span() {
+            return new Span(from, to - from);
         }
     }
 
     private final MemoryStore objects = new MemoryStore();
-    private final List<Stretch> fetched = new CopyOnWriteArrayList<>();
     private final List<Stretch> read = new CopyOnWriteArrayList<>();
 
     @Test
@@ -44,11 +48,15 @@ class WarmerTest {
             read.clear();
             assertThat(ledger.status().get(0).coldRows()).isEqualTo(FILES);
             while (ledger.warm(Lane.SMALL)) {
-                assertThat(fetched).isNotEmpty();
+                assertThat(read).isNotEmpty();
             }
             assertThat(ledger.status().get(0).coldRows()).isZero();
-            List<Stretch> warm = List.copyOf(fetched);
-            fetched.clear();
+            List<Span> warm = Span.joined(
+                    read.stream()
+                            .filter(Stretch::isOfFirstPart)
+                            .map(Stretch::span)
+                            .toList(),
+                    0);
             read.clear();
 
             assertThat(ledger.table(TableFixture.NAME).<Integer>reading(At.newest(), view -> TableFixture.plan(
@@ -56,9 +64,11 @@ class WarmerTest {
                             .size()))
                     .isEqualTo(FILES);
 
-            assertThat(read).isNotEmpty().allMatch(each -> warm.stream().anyMatch(stretch -> stretch.covers(each)));
+            assertThat(read).filteredOn(Stretch::isOfFirstPart).isNotEmpty().allMatch(each -> warm.stream()
+                    .anyMatch(span -> span.offset() <= each.from && each.to <= span.end()));
+            read.clear();
             assertThat(ledger.warm(Lane.SMALL)).isFalse();
-            assertThat(fetched).isEmpty();
+            assertThat(read).isEmpty();
         }
     }
 
@@ -66,8 +76,38 @@ class WarmerTest {
     void nothingIsFetchedThatTheLocalDiskCouldNotKeep() {
         try (TestResources resources = TestResources.create(HEAP_BYTES, 4 << 20);
                 Ledger ledger = ledgerOfOneLargeRun(resources)) {
+            read.clear();
+
             assertThat(ledger.warm(Lane.SMALL)).isFalse();
-            assertThat(fetched).isEmpty();
+            assertThat(read).isEmpty();
+        }
+    }
+
+    @Test
+    void aFollowerOfARemoteStorePlansAndTakesOverWithoutFetchingARun() {
+        try (TestResources first = TestResources.create(HEAP_BYTES, 1 << 30);
+                TestResources second = TestResources.create(HEAP_BYTES, 1 << 30);
+                Ledger writer = ledgerOfOneLargeRun(first);
+                Ledger follower =
+                        Ledger.embedded(new BlockCache(watchedStore(), second.resources()), second.resources())) {
+            writer.table(TableFixture.NAME).checkpoint(false);
+            Table table = follower.table(TableFixture.NAME);
+            table.log().current();
+            while (follower.warmDue()) {
+                assertThat(second.resources().disk().heldBytes()).isPositive();
+            }
+            read.clear();
+
+            assertThat(TableFixture.plan(
+                            follower,
+                            View.of(table.log().current(), table.log().storage()),
+                            Condition.ALL,
+                            KeyRange.ALL))
+                    .hasSize(FILES);
+            TableFixture.commit(table, Model.Edit.add("new", 1), true, CommitOptions.NONE);
+
+            assertThat(table.log().current().layout().keys()).isNotEmpty();
+            assertThat(read).isEmpty();
         }
     }
 
@@ -87,12 +127,7 @@ class WarmerTest {
 
     private Store watchedStore() {
         InvocationHandler watcher = (proxy, method, arguments) -> {
-            if (method.getName().equals("keep")) {
-                for (Object each : (List<?>) ((Supplier<?>) arguments[2]).get()) {
-                    Store.Span span = (Store.Span) each;
-                    fetched.add(new Stretch((String) arguments[0], span.offset(), span.end()));
-                }
-            } else if (method.getName().equals("read") && arguments.length > 1) {
+            if (method.getName().equals("read") && arguments.length > 1) {
                 long from = (long) arguments[1];
                 read.add(new Stretch((String) arguments[0], from, from + (int) arguments[4]));
             }

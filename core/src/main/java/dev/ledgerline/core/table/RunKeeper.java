@@ -1,0 +1,257 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.core.log.DatedRun;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.memory.Reservation;
+import dev.ledgerline.core.platform.IoClass;
+import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.DeadRows;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.upkeep.Compactor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the runs that this process should hold with those that it has, and fetches what is missing: to the local disk
+ * from a store with a block cache, and otherwise to the page cache. A plan of 600 scattered files would otherwise wait for
+ * 600 requests or seeks. Only speed depends on it. One thread at a time in each lane.
+ */
+final class RunKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(RunKeeper.class);
+
+    /** A generous guess at an entry with its share of the filter. */
+    private static final int ENTRY_BYTES = 48;
+
+    private static final int SMALL_RUNS_AT_ONCE = 8;
+
+    /** A copy may have been evicted or found damaged, or room may have come free. */
+    private static final Duration LOOK_AGAIN_EVERY = Duration.ofSeconds(30);
+
+    /** Each has a thread of its own, so that a new small run waits neither for a large one nor for a merge's hundreds. */
+    enum Lane {
+        SMALL,
+        LARGE,
+        RESULTS
+    }
+
+    /** How much of a run is wanted. */
+    private enum Need {
+        FILTERS,
+        ENTRIES,
+        ENTRIES_AND_INDEXES
+    }
+
+    private record Wanted(RunRef run, Need need) {}
+
+    /** What one lane holds. */
+    private static final class Holdings {
+        final Set<RunId> tried = ConcurrentHashMap.newKeySet();
+        final Set<RunId> local = ConcurrentHashMap.newKeySet();
+        List<Wanted> wanted = List.of();
+        long lookedNanos;
+    }
+
+    private final TableLog table;
+    private final Storage storage;
+    private final Planner planner;
+    private final boolean isCached;
+    private final UpcomingRuns upcoming;
+    private final Holdings small = new Holdings();
+    private final Holdings large = new Holdings();
+    private final Holdings results = new Holdings();
+
+    /** Runs from before this are indexed when plans ask, which takes every core. */
+    private volatile long firstSlot = Long.MAX_VALUE;
+
+    private Set<DeadRows.Saved> loadedBitmaps = Set.of();
+
+    RunKeeper(TableLog table, Planner planner, Router router, String self) {
+        this.table = table;
+        this.storage = table.storage();
+        this.planner = planner;
+        this.isCached = storage.runs().isCached();
+        this.upcoming = new UpcomingRuns(table, router, self);
+    }
+
+    /** Fetches a little of what is missing. Returns whether there was anything. */
+    boolean runDue(Lane lane) {
+        TableState state = table.head().peek();
+        if (lane == Lane.SMALL) {
+            loadBitmaps(state);
+            firstSlot = state.exists() ? Math.min(firstSlot, state.slot()) : firstSlot;
+        }
+        Holdings holdings =
+                switch (lane) {
+                    case SMALL -> hold(lane, small, runsOfSize(Compactor.Lane.SMALL, small, state));
+                    case LARGE -> hold(lane, large, runsOfSize(Compactor.Lane.LARGE, large, state));
+                    case RESULTS -> hold(lane, results, resultsOfMerges(state));
+                };
+        List<Wanted> missing = holdings.wanted.stream()
+                .filter(each -> !holdings.tried.contains(each.run.id()))
+                .limit(SMALL_RUNS_AT_ONCE)
+                .toList();
+        if (missing.isEmpty()) {
+            return false;
+        }
+        List<Wanted> together = missing.stream()
+                .takeWhile(each -> isCached && Runs.isSmall(each.run))
+                .toList();
+        // Plans are asking for a small live run already, and would only fetch it themselves.
+        IoClass ioClass = lane == Lane.SMALL && !together.isEmpty() ? IoClass.FOREGROUND : IoClass.FILL_AHEAD;
+        ioClass.run(() -> fetch(together.isEmpty() ? missing.subList(0, 1) : together, holdings, state));
+        return true;
+    }
+
+    /** Whether a live run's paths and filters have been fetched. For any thread. */
+    boolean isLocal(RunId run) {
+        return small.local.contains(run) || large.local.contains(run);
+    }
+
+    /** The rows, dead or alive, of the runs whose paths have yet to be fetched, or found no room. */
+    long coldRows(TableState state) {
+        return liveRuns(state)
+                .filter(run -> !isLocal(run.id()))
+                .mapToLong(RunRef::rows)
+                .sum();
+    }
+
+    /** The live runs and the next output of a compaction, smallest first. Then what a sequencer would ask about keys. */
+    private List<Wanted> runsOfSize(Compactor.Lane size, Holdings holdings, TableState state) {
+        List<Wanted> wanted = new ArrayList<>();
+        RunRef next = upcoming.compacted(size, state, holdings.tried::contains);
+        Stream.concat(liveRuns(state).filter(run -> Compactor.Lane.of(run.rows()) == size), Stream.ofNullable(next))
+                .sorted(Comparator.comparingInt(RunRef::rows))
+                .forEach(run -> wanted.add(new Wanted(
+                        run,
+                        run.equals(next) || run.id().bornSlot() >= firstSlot
+                                ? Need.ENTRIES_AND_INDEXES
+                                : Need.ENTRIES)));
+        state.layout().keys().stream()
+                .map(DatedRun::ref)
+                .filter(run -> isCached && !run.isInline() && Compactor.Lane.of(run.rows()) == size)
+                .forEach(run -> wanted.add(new Wanted(run, Need.FILTERS)));
+        return wanted;
+    }
+
+    /** They all become live at once, and most were handed in at other coordinators. Only the commit reads the removes. */
+    private List<Wanted> resultsOfMerges(TableState state) {
+        boolean leads = table.head().leads(state);
+        return !isCached
+                ? List.of()
+                : upcoming.results(state).stream()
+                        .flatMap(result -> Stream.concat(
+                                result.adds().stream().map(run -> new Wanted(run, Need.ENTRIES_AND_INDEXES)),
+                                result.removes().stream()
+                                        .filter(run -> leads)
+                                        .map(run -> new Wanted(run, Need.ENTRIES))))
+                        .toList();
+    }
+
+    /** None if they would crowd the page cache. Its size is not known, so the cap stands in for that of the machine. */
+    private Stream<RunRef> liveRuns(TableState state) {
+        boolean fits = isCached
+                || state.files().liveFiles() * ENTRY_BYTES
+                        <= storage.resources().disk().capBytes() / 2;
+        return fits ? state.files().refs().stream().filter(run -> !run.isInline()) : Stream.empty();
+    }
+
+    /** Has the disk hold what belongs to the wanted runs, and forgets the others. */
+    private Holdings hold(Lane lane, Holdings holdings, List<Wanted> wanted) {
+        if (!wanted.equals(holdings.wanted)) {
+            holdings.wanted = wanted;
+            Set<RunId> ids = wanted.stream().map(each -> each.run.id()).collect(Collectors.toSet());
+            storage.resources()
+                    .disk()
+                    .hold(
+                            storage.store().location() + " " + lane,
+                            ids.stream().map(RunId::toString).collect(Collectors.toSet()));
+            holdings.tried.retainAll(ids);
+            holdings.local.retainAll(ids);
+        }
+        long now = storage.platform().nanoTime();
+        if (isCached && now - holdings.lookedNanos >= LOOK_AGAIN_EVERY.toNanos()) {
+            holdings.lookedNanos = now;
+            holdings.tried.clear();
+        }
+        return holdings;
+    }
+
+    /** A small run that is to be indexed is held in memory until then, so that its statistics never reach the disk. */
+    private void fetch(List<Wanted> missing, Holdings holdings, TableState state) {
+        MemoryBudget budget = storage.resources().memory();
+        long affordable = Math.max(1, budget.shareBytes(Use.MAINTENANCE) / 4 / Runs.SMALL_RUN_BYTES);
+        List<Wanted> batch = missing.stream().limit(affordable).toList();
+        long bytes = batch.stream()
+                .filter(each -> isCached && each.need == Need.ENTRIES_AND_INDEXES && Runs.isSmall(each.run))
+                .mapToLong(each -> each.run.bytes())
+                .sum();
+        try (Reservation memory = bytes == 0 ? null : budget.tryReserve(Use.MAINTENANCE, "runs to index", bytes)) {
+            @Nullable Run[] unindexed = new Run[batch.size()];
+            storage.resources()
+                    .cores()
+                    .forEachBlocking(batch.size(), i -> unindexed[i] = fetch(batch.get(i), holdings, memory != null));
+            Indexing.ahead(
+                    storage,
+                    planner,
+                    state,
+                    Stream.of(unindexed).filter(Objects::nonNull).toList());
+        }
+    }
+
+    /** Returns the run if it is to be indexed now. */
+    private @Nullable Run fetch(Wanted wanted, Holdings holdings, boolean mayUseMemory) {
+        RunRef ref = wanted.run;
+        Runs runs = storage.runs();
+        boolean toIndex = wanted.need == Need.ENTRIES_AND_INDEXES && !holdings.local.contains(ref.id());
+        holdings.tried.add(ref.id());
+        try {
+            Run run = toIndex && mayUseMemory ? runs.fetchForOneReading(ref) : runs.open(ref);
+            boolean fits = wanted.need == Need.FILTERS ? runs.fetchFilters(ref) : runs.fetchEntries(ref);
+            if (!fits) {
+                holdings.local.remove(ref.id());
+                return null;
+            }
+            holdings.local.add(ref.id());
+            return toIndex ? run : null;
+        } catch (CorruptException e) {
+            // It may have been cleaned up by now. Whoever needs the object deals with its loss.
+            LOG.debug("Not fetching ahead: {}", e.detail());
+            return null;
+        }
+    }
+
+    /** Each plan that came before the first had read a new bitmap would wait for the store. */
+    private void loadBitmaps(TableState state) {
+        Set<DeadRows.Saved> before = loadedBitmaps;
+        loadedBitmaps = state.files().runs().stream()
+                .flatMap(run -> Stream.ofNullable(isCached ? run.dead().saved() : null))
+                .collect(Collectors.toSet());
+        List<DeadRows.Saved> fresh =
+                loadedBitmaps.stream().filter(saved -> !before.contains(saved)).toList();
+        storage.resources().cores().forEachBlocking(fresh.size(), i -> {
+            try {
+                fresh.get(i).load(storage);
+            } catch (CorruptException e) {
+                LOG.debug("Not loading ahead: {}", e.detail());
+            }
+        });
+    }
+}
