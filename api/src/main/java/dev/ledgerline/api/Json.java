@@ -31,6 +31,8 @@ public final class Json {
     /** The most names, values and brackets in a request. Each becomes an object many times the size of its text. */
     public static final int MAX_REQUEST_TOKENS = 100_000;
 
+    public static final int MAX_REQUEST_BYTES = 2 << 20;
+
     private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_NESTING)

@@ -8,13 +8,13 @@ import dev.ledgerline.api.schema.TableDefinition;
 import java.util.List;
 
 /**
- * What it costs to read a table's files with their statistics.
+ * What it costs to read a table's files, beyond their paths.
  *
+ * @param mostPartitionBytes one file's partition values of text, if they are as long as may be
  * @param mostStatsBytes one file's statistics as JSON, if it has them all and its bounds are as long as may be
  * @param emptyBatchBytes the vectors of a batch, however few its rows
  */
-public record RowSizes(long mostStatsBytes, long emptyBatchBytes) {
-    public static final RowSizes NO_STATISTICS = new RowSizes(0, 0);
+public record RowSizes(long mostPartitionBytes, long mostStatsBytes, long emptyBatchBytes) {
 
     /** A vector's object and its first, smallest arrays. */
     public static final int VECTOR_BYTES = 400;
@@ -27,15 +27,29 @@ public record RowSizes(long mostStatsBytes, long emptyBatchBytes) {
     private static final int PUNCTUATION_BYTES = 4;
     private static final int NUMBER_BYTES = 24;
 
-    public static RowSizes of(TableDefinition table) {
-        List<Leaf> leaves = table.leaves();
+    public static RowSizes of(TableDefinition table, boolean withStats) {
+        List<Leaf> leaves = withStats ? table.leaves() : List.of();
         long bytes = 0;
         for (Leaf leaf : leaves) {
-            boolean isText = leaf.type() == DataType.Primitive.STRING || leaf.type() == DataType.Primitive.BINARY;
+
             bytes += STATISTICS_PER_LEAF * (leaf.name().getBytes(UTF_8).length + (long) PUNCTUATION_BYTES)
                     + NUMBER_BYTES
-                    + 2L * (isText ? TextCodec.LONGEST_BOUND_BYTES : NUMBER_BYTES);
+                    + 2L * (isText(leaf.type()) ? TextCodec.LONGEST_BOUND_BYTES : NUMBER_BYTES);
         }
-        return new RowSizes(bytes, (long) STATISTICS_PER_LEAF * VECTOR_BYTES * leaves.size());
+        long partitionTexts = table.partitionColumns().stream()
+                .filter(column -> isText(column.type()))
+                .count();
+        return new RowSizes(
+                partitionTexts * TextCodec.LONGEST_PARTITION_VALUE_BYTES,
+                bytes,
+                (long) STATISTICS_PER_LEAF * VECTOR_BYTES * leaves.size());
+    }
+
+    public long mostBytes() {
+        return mostPartitionBytes + mostStatsBytes;
+    }
+
+    private static boolean isText(DataType type) {
+        return type == DataType.Primitive.STRING || type == DataType.Primitive.BINARY;
     }
 }

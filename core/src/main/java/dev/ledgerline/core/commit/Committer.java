@@ -3,6 +3,7 @@ package dev.ledgerline.core.commit;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -10,6 +11,7 @@ import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.scan.HeldCondition;
 import dev.ledgerline.core.scan.Planner;
@@ -232,7 +234,21 @@ public final class Committer {
                 return null;
             }
             TableDefinition wider = definition.withColumns(how.addColumns());
+            if (!how.addColumns().isEmpty()) {
+                requireCreatable(wider);
+            }
             return how.retention() == null ? wider : wider.withRetention(how.retention());
+        }
+
+        /** Every coordinator holds the schema whole, so it may not grow past what one request could have created. */
+        private void requireCreatable(TableDefinition definition) {
+            byte[] json = Json.toBytes(definition);
+            if (json.length > Json.MAX_REQUEST_BYTES) {
+                throw LedgerlineException.tooLarge("With these columns the schema would take "
+                        + Sizes.describe(json.length) + " as JSON, and the limit is "
+                        + Sizes.describe(Json.MAX_REQUEST_BYTES) + ". Nothing was written. Shorten their metadata.");
+            }
+            Json.readRequest(json, TableDefinition.class);
         }
 
         private Entry.@Nullable Epoch epoch() {

@@ -73,6 +73,12 @@ public final class Cache {
         return loaded;
     }
 
+    /** Like {@link #get}, for a value so large that threads which miss together must share one load. */
+    public <T> T getShared(Object key, Supplier<T> load, ToLongFunction<T> bytes) {
+        T cached = peek(key);
+        return cached != null ? cached : loads.get(key, () -> get(key, load, bytes));
+    }
+
     /**
      * Like {@link #get}, for a value that takes long to load and that many requests need from the moment it exists.
      * Threads that miss together share one load. Once the values in use have their share of the cache, a newcomer's

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.merge;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.commit.Handles;
@@ -11,7 +10,6 @@ import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.scan.Splits;
 import dev.ledgerline.core.sequence.SingleUse;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
@@ -35,8 +33,6 @@ public final class MergeObjects {
     /** At worst, for work that is a list of empty objects. */
     private static final int DECODED_BYTES_PER_BYTE = 32;
 
-    private static final int JSON_NODE_BYTES = 128;
-
     private final Storage storage;
     private final RunId id;
 
@@ -52,7 +48,7 @@ public final class MergeObjects {
 
     public MergePlan plan() {
         String name = id.objectName("plan");
-        return storage.resources().cache().get(name, () -> readPlan(name), MergeObjects::bytesOf);
+        return storage.resources().cache().getShared(name, () -> readPlan(name), MergePlan::retainedBytes);
     }
 
     private MergePlan readPlan(String name) {
@@ -161,23 +157,5 @@ public final class MergeObjects {
             throw CorruptException.missing(name);
         }
         return value;
-    }
-
-    private static long bytesOf(MergePlan plan) {
-        JsonNode work = plan.request().work();
-        return new Splits(plan.files(), plan.tasks()).retainedBytes() * 2
-                + 2L * Objects.requireNonNullElse(plan.request().where(), "").length()
-                + (work == null ? 0 : bytesOf(work));
-    }
-
-    private static long bytesOf(JsonNode node) {
-        long bytes = JSON_NODE_BYTES + (node.isTextual() ? 2L * node.textValue().length() : 0);
-        for (JsonNode child : node) {
-            bytes += bytesOf(child);
-        }
-        return bytes
-                + node.properties().stream()
-                        .mapToLong(field -> field.getKey().length())
-                        .sum();
     }
 }

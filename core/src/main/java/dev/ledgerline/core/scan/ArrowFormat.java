@@ -72,6 +72,6 @@ record ArrowFormat(TableDefinition table, long version, boolean withStats) imple
 
     @Override
     public RowSizes sizes() {
-        return withStats ? RowSizes.of(table) : RowSizes.NO_STATISTICS;
+        return RowSizes.of(table, withStats);
     }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@code partitionValues} map of a batch, from the JSON text that runs keep. For one thread. */
 final class ArrowPartitions {
     private static final int MOST_REMEMBERED = 256;
+    private static final int MOST_REMEMBERED_BYTES = 64 << 10;
 
     /** A power of two. */
     private static final int RECENT_IDS = 64;
@@ -35,6 +36,7 @@ final class ArrowPartitions {
     private final int[] recentIds = new int[RECENT_IDS];
     private final byte[][][] recentValues = new byte[RECENT_IDS][][];
 
+    private int parsedBytes;
     private int rows;
 
     ArrowPartitions(List<String> columns) {
@@ -76,9 +78,11 @@ final class ArrowPartitions {
         if (texts != dictionary) {
             dictionary = texts;
             Arrays.fill(recentIds, -1);
+            Arrays.fill(recentValues, null);
         }
-        if (parsed.size() == MOST_REMEMBERED) {
+        if (parsed.size() == MOST_REMEMBERED || parsedBytes > MOST_REMEMBERED_BYTES) {
             parsed.clear();
+            parsedBytes = 0;
         }
         byte[] text = texts.get(id);
         recentValues[slot] = parsed.computeIfAbsent(ByteBuffer.wrap(text), unused -> parse(text));
@@ -86,6 +90,7 @@ final class ArrowPartitions {
     }
 
     private byte[][] parse(byte[] text) {
+        parsedBytes += text.length;
         try {
             JsonNode object = Json.mapper().readTree(text);
             byte[][] tuple = new byte[names.length][];

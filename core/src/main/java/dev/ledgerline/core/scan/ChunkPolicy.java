@@ -20,6 +20,9 @@ final class ChunkPolicy implements AutoCloseable {
     private static final int STATS_DECODING_BYTES = 1 << 20;
     private static final int GUESSED_FILE_BYTES = 400;
 
+    /** Most tables have a partition column of text or none, and its values are short. */
+    private static final int SLACK_FOR_PARTITIONS_BYTES = 1 << 10;
+
     /** Fewer are not worth another core's waking up. */
     private static final int FEWEST_FILES = 64;
 
@@ -45,7 +48,9 @@ final class ChunkPolicy implements AutoCloseable {
         long decodingBytes = hasStatistics ? Math.min(STATS_DECODING_BYTES, share / 16) + sizes.emptyBatchBytes() : 0;
         chunkBytes = (int)
                 Math.min(hasStatistics ? statsChunkBytes(share / 3 / cores - decodingBytes) : CHUNK_BYTES, share / 16);
-        fileBytes = GUESSED_FILE_BYTES + sizes.mostStatsBytes();
+        fileBytes = GUESSED_FILE_BYTES
+                + sizes.mostStatsBytes()
+                + Math.max(0, sizes.mostPartitionBytes() - SLACK_FOR_PARTITIONS_BYTES);
         // One file can be larger than a chunk.
         bytesPerEncoder = Math.min(
                 budget.limitBytes(Use.PLAN),

@@ -34,6 +34,6 @@ record JsonLinesFormat(TableDefinition table, long version, boolean withStats) i
 
     @Override
     public RowSizes sizes() {
-        return withStats ? RowSizes.of(table) : RowSizes.NO_STATISTICS;
+        return RowSizes.of(table, withStats);
     }
 }

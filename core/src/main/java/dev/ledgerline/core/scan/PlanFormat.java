@@ -25,7 +25,7 @@ public interface PlanFormat {
 
     ByteBuffer trailer(long files);
 
-    /** What the statistics that come with each file cost, for sizing chunks. */
+    /** What each file costs, for sizing chunks. */
     RowSizes sizes();
 
     /** Turns files into bytes. For one thread at a time. */

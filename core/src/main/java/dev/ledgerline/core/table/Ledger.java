@@ -5,6 +5,7 @@ import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.Feed;
@@ -108,6 +109,16 @@ public final class Ledger implements AutoCloseable {
         return new Table(tables.use(name), id);
     }
 
+    /**
+     * For a server with many requests at once: reads a closed table in, once there is memory for it beside the others that
+     * requests have brought in. The caller closes the result when it has done with the table.
+     *
+     * @return null if the table is in memory already, or there is none
+     */
+    public Allowance.@Nullable Share admit(String name) {
+        return tables.isLoaded(requireName(name)) || !finder.hasLog(name) ? null : tables.load(name);
+    }
+
     /** The names of the tables, in order. */
     public List<String> tables() {
         return finder.names();
@@ -121,7 +132,9 @@ public final class Ledger implements AutoCloseable {
 
     /** Carries out what another coordinator passed on through {@link Peers#call}. */
     public byte[] receive(String table, byte[] request) {
-        return tables.use(requireName(table)).router().receive(request);
+        try (Allowance.Share unused = admit(table)) {
+            return tables.use(table).router().receive(request);
+        }
     }
 
     /** Answers {@link Peers#slotsAfter}. */
@@ -215,6 +228,15 @@ public final class Ledger implements AutoCloseable {
         return resources.platform();
     }
 
+    /** Follows one table's log, which may be the first reading of it. */
+    void follow(OpenTable table) {
+        boolean wasLoaded = tables.isLoaded(table.name());
+        table.chores().follow();
+        if (!wasLoaded) {
+            tables.remeasure(table);
+        }
+    }
+
     int openCount() {
         return tables.count();
     }
@@ -228,7 +250,7 @@ public final class Ledger implements AutoCloseable {
     }
 
     void follow() {
-        tables.all().forEach(table -> table.chores().follow());
+        tables.all().forEach(this::follow);
     }
 
     void watch() {

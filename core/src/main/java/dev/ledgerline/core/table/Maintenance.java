@@ -100,7 +100,7 @@ public final class Maintenance implements AutoCloseable {
     }
 
     private Duration follow(OpenTable table) {
-        table.chores().follow();
+        ledger.follow(table);
         TableLog log = table.log();
         long quietMillis = log.nowMillis() - log.head().peek().timeMillis();
         // At random, so that the looks are spread out, and a store that falls silent is soon noticed.

@@ -1,6 +1,8 @@
 package dev.ledgerline.core.table;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.ledgerline.api.Json;
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.store.LocalDisk;
@@ -38,6 +40,9 @@ final class OpenTables {
     /** What a table that has yet to be read counts as, for those that are opened ahead of need. */
     private static final long UNREAD_BYTES = 256 << 10;
 
+    /** What a table counts as while a request reads it in: the longest schema. */
+    private static final long LOADING_BYTES = Json.MAX_REQUEST_BYTES;
+
     /** Workers find a merge only in an open table, so one that has any stays this much longer. */
     private static final Duration GRACE_FOR_MERGES = Duration.ofMinutes(1);
 
@@ -48,6 +53,7 @@ final class OpenTables {
     private final Function<String, OpenTable> opener;
     private final long capacityBytes;
     private final Loan memory;
+    private final Allowance loading;
     private final Map<String, OpenTable> open = new ConcurrentSkipListMap<>();
     private final Map<String, Usage> usages = new ConcurrentHashMap<>();
     private final Map<String, OpenTable> stillInUse = Caffeine.newBuilder()
@@ -79,6 +85,7 @@ final class OpenTables {
         this.opener = opener;
         this.capacityBytes = resources.cache().capacityBytes() / PART_OF_CACHE;
         this.memory = resources.cache().newLoan();
+        this.loading = new Allowance("opening tables", capacityBytes, platform);
         this.crowdedUntilNanos = platform.nanoTime();
     }
 
@@ -106,13 +113,43 @@ final class OpenTables {
         return usage.table;
     }
 
+    /** Whether it is open, and has been read. */
+    boolean isLoaded(String name) {
+        OpenTable table = peek(name);
+        return table != null && table.log().head().peek().slot() >= 0;
+    }
+
+    /**
+     * Reads a table in for a request. Closing frees nothing while requests hold a table, so those that brought one in are
+     * bounded too, until they close the result.
+     */
+    Allowance.Share load(String name) {
+        Allowance.Share share = loading.take(LOADING_BYTES);
+        try {
+            OpenTable table = use(name);
+            table.log().head().current();
+            share.keep(table.retainedBytes());
+            remeasure(table);
+            return share;
+        } catch (RuntimeException e) {
+            share.close();
+            throw e;
+        }
+    }
+
+    /** For a table that may have grown by much. */
+    synchronized void remeasure(OpenTable table) {
+        Usage usage = usages.get(table.name());
+        if (usage != null) {
+            measure(usage);
+            settle();
+        }
+    }
+
     /** Measures every table again, and closes what no longer fits. To be called a few times a second. */
     synchronized void fit() {
         usages.values().forEach(this::measure);
-        if (usedBytes > capacityBytes) {
-            closeIdle();
-        }
-        memory.resize(usedBytes);
+        settle();
     }
 
     /** How many more tables may be opened that nobody has asked for. */
@@ -145,11 +182,15 @@ final class OpenTables {
             latest.removeFirst();
         }
         latest.stream().map(usages::get).filter(Objects::nonNull).forEach(this::measure);
+        settle();
+        return usage.table;
+    }
+
+    private void settle() {
         if (usedBytes > capacityBytes) {
             closeIdle();
         }
         memory.resize(usedBytes);
-        return usage.table;
     }
 
     private void measure(Usage usage) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * that announce much and send little take nothing from the others.
  */
 public final class RequestBody {
-    public static final int MAX_JSON_BYTES = 2 << 20;
+    public static final int MAX_JSON_BYTES = Json.MAX_REQUEST_BYTES;
 
     private static final int LONG_JSON_BYTES = 16 << 10;
     private static final byte[] EMPTY_OBJECT = {'{', '}'};

@@ -6,6 +6,8 @@ import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.scan.IndexPending;
 import dev.ledgerline.server.admission.Lane;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.io.EndPoint;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ public final class Steps {
     private final Exchange exchange;
     private final long startNanos = System.nanoTime();
     final ClientWatch client;
+    private final Queue<Runnable> releases = new ConcurrentLinkedQueue<>();
     private boolean onlyReads;
     private volatile Lane.@Nullable Place stream;
 
@@ -74,6 +77,10 @@ public final class Steps {
             exchange.forgetLaterHeader();
             leaveStreams();
             runAsStream(lane, step);
+        } finally {
+            for (Runnable release = releases.poll(); release != null; release = releases.poll()) {
+                release.run();
+            }
         }
     }
 
@@ -99,6 +106,12 @@ public final class Steps {
     /** Returns false if the request has ended. */
     public boolean unpark() {
         return client.stop();
+    }
+
+    /** Runs {@code release}, which may be repeated, when this step ends, or with the request if that keeps its place. */
+    public void holdDuringStep(Runnable release) {
+        releases.add(release);
+        exchange.own(release::run);
     }
 
     boolean isStream() {

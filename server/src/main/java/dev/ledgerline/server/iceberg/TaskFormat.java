@@ -44,6 +44,7 @@ final class TaskFormat implements PlanFormat {
     private static final int LONG_RESIDUAL_BYTES = 150;
 
     private final String header;
+    private final long mostPartitionBytes;
     private final List<DataType> partitionTypes;
     private final byte[] ownFolder;
     private final byte[] importedFolder;
@@ -66,6 +67,7 @@ final class TaskFormat implements PlanFormat {
             @Nullable JsonNode deletes) {
         this.reader = reader;
         this.checked = checked;
+        this.mostPartitionBytes = RowSizes.of(table, false).mostPartitionBytes();
         this.withDeletes = deletes != null;
         this.header =
                 "{" + fields + (withDeletes ? "\"delete-files\":[" + deletes + "]," : "") + "\"file-scan-tasks\":[";
@@ -94,7 +96,7 @@ final class TaskFormat implements PlanFormat {
     /** A long residual weighs as statistics would. */
     @Override
     public RowSizes sizes() {
-        return end.length < LONG_RESIDUAL_BYTES ? RowSizes.NO_STATISTICS : new RowSizes(end.length, 0);
+        return new RowSizes(mostPartitionBytes, end.length < LONG_RESIDUAL_BYTES ? 0 : end.length, 0);
     }
 
     private static byte[] folder(String location) {

@@ -59,7 +59,7 @@ final class CommitLines implements Listing.Source {
     private record Columns(TableDefinition definition, RowSizes sizes, ActionWriter writer, Reservation memory) {
         static long bytesFor(RowSizes sizes, int rows) {
             return sizes.emptyBatchBytes()
-                    + BYTES_HELD_PER_BYTE * (PIECE_BYTES + rows * (ENTRY_BYTES + sizes.mostStatsBytes()));
+                    + BYTES_HELD_PER_BYTE * (PIECE_BYTES + rows * (ENTRY_BYTES + sizes.mostBytes()));
         }
     }
 
@@ -120,7 +120,7 @@ final class CommitLines implements Listing.Source {
     /** Waits for the memory of one row, holding none. */
     private void prepare(TableDefinition definition) {
         release();
-        RowSizes sizes = RowSizes.of(definition);
+        RowSizes sizes = RowSizes.of(definition, true);
         long bytes = Math.min(Columns.bytesFor(sizes, 1), budget.limitBytes(Use.PLAN));
         columns = new Columns(
                 definition, sizes, new ActionWriter(definition), budget.reserve(Use.PLAN, "reading a commit", bytes));
@@ -129,8 +129,8 @@ final class CommitLines implements Listing.Source {
     /** As many of {@code wanted} rows as there is memory for now, and at least one. */
     private int affordableRows(Columns current, int wanted) {
         long stepBytes = Math.min(MOST_STEP_BYTES, budget.shareBytes(Use.PLAN) / 16);
-        int rows = (int)
-                Math.min(Math.min(wanted, MOST_STEP_ROWS), stepBytes / (ENTRY_BYTES + current.sizes.mostStatsBytes()));
+        int rows =
+                (int) Math.min(Math.min(wanted, MOST_STEP_ROWS), stepBytes / (ENTRY_BYTES + current.sizes.mostBytes()));
         for (; rows > 1; rows /= 2) {
             long bytes = Columns.bytesFor(current.sizes, rows);
             if (bytes <= current.memory.bytes() || current.memory.tryResize(bytes)) {

@@ -1,6 +1,8 @@
 package dev.ledgerline.server.routes;
 
+import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.merge.MergePlan;
 import dev.ledgerline.core.table.Merges;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
@@ -14,6 +16,7 @@ import java.util.Map;
 
 /** A merge from its plan to its commit, and the leases that hand its tasks to workers. */
 record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
+    private static final int LONG_WORK_BYTES = 256 << 10;
     private static final String MERGES = "/v1/tables/{table}/merges";
     private static final String MERGE = MERGES + "/{id}";
     private static final String TASK = MERGE + "/tasks/{task}";
@@ -106,9 +109,19 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     }
 
     private void lease(Exchange exchange) {
-        exchange.runIn(lanes.commits(), () -> tables.ledger()
-                .lease()
-                .ifPresentOrElse(lease -> exchange.sendJson(200, lease), exchange::sendNoContent));
+        exchange.runIn(
+                lanes.commits(),
+                () -> tables.ledger().lease().ifPresentOrElse(lease -> send(exchange, lease), exchange::sendNoContent));
+    }
+
+    /** Hundreds of workers may get the same work at once, and each reply is a copy of it. */
+    private void send(Exchange exchange, Lease lease) {
+        Runnable send = () -> exchange.sendJson(200, lease);
+        if (MergePlan.bytesOf(lease.work()) > LONG_WORK_BYTES) {
+            exchange.runIn(lanes.heavy(), send);
+        } else {
+            send.run();
+        }
     }
 
     private Merges merges(Exchange exchange) {

@@ -1,6 +1,7 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
@@ -18,6 +19,10 @@ record Tables(Ledger ledger, Resources resources) {
     }
 
     Table open(Exchange exchange, @Nullable String id) {
+        Allowance.Share memory = ledger.admit(exchange.table());
+        if (memory != null) {
+            exchange.steps().holdDuringStep(memory::close);
+        }
         return identified(exchange, ledger.table(exchange.table(), id));
     }
 
