@@ -7,6 +7,7 @@ import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.TestCluster;
 import dev.ledgerline.rows.append.AppendOptions;
+import dev.ledgerline.s3.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +45,7 @@ class ParquetCheckTest {
                 ROWS,
                 "{'maxValues':{'cm':'NaN','seen':'2026-12-01T08:00:00.001Z','note':'" + "é".repeat(32) + "'}}");
 
-        assertThat(problems()).isEmpty();
+        assertThat(problems(cluster)).isEmpty();
     }
 
     @Test
@@ -60,7 +61,7 @@ class ParquetCheckTest {
                 "{'maxValues':{'seen':'2026-12-01T08:00:00.001998Z'}}", "the maximum of 'seen'");
         claims.forEach((statistics, problem) -> commit("file" + problem.hashCode(), ROWS, statistics));
 
-        List<String> problems = problems();
+        List<String> problems = problems(cluster);
 
         assertThat(problems).hasSameSizeAs(claims.values());
         claims.values().forEach(problem -> assertThat(problems)
@@ -79,7 +80,7 @@ class ParquetCheckTest {
         Arrays.fill(bytes, 4, 24, (byte) -1);
         Files.write(folder.resolve("damaged"), bytes);
 
-        assertThat(problems().stream().sorted())
+        assertThat(problems(cluster).stream().sorted())
                 .satisfiesExactly(
                         problem -> assertThat(problem).contains("/damaged cannot be read"),
                         problem -> assertThat(problem).contains("/junk cannot be read as Parquet"),
@@ -88,12 +89,29 @@ class ParquetCheckTest {
                         problem -> assertThat(problem).contains("/mistyped: the column 'id' is a double"));
     }
 
+    @Test
+    void filesInS3AreNamedByTheirUrls(@TempDir Path other) {
+        try (TestCluster inS3 = new TestCluster(other, S3Server.shared().newLocation())) {
+            inS3.client.create("t", table("id long"));
+            String gone = inS3.putParquet("t", "gone", "SELECT 1::BIGINT AS id");
+            String wrong = inS3.putParquet("t", "wrong", "SELECT 'one' AS id");
+            inS3.commit("t", "gone", null);
+            inS3.commit("t", "wrong", null);
+            inS3.store("t").delete(List.of("gone"));
+
+            assertThat(problems(inS3))
+                    .satisfiesExactly(
+                            problem -> assertThat(problem).startsWith(gone + " is missing"),
+                            problem -> assertThat(problem).startsWith(wrong + ": the column 'id' is a string"));
+        }
+    }
+
     private void commit(String path, String select, @Nullable String statistics) {
         cluster.putParquet("t", path, select);
         cluster.commit("t", path, statistics == null ? null : statistics.replace('\'', '"'));
     }
 
-    private List<String> problems() {
+    private static List<String> problems(TestCluster cluster) {
         TableClient table = cluster.client.table("t");
         return new ParquetCheck()
                 .problemsOf(
