@@ -80,7 +80,10 @@ final class TableFinder {
         }
         SummaryKey key = new SummaryKey(this, name);
         Summary known = resources.cache().peek(key);
-        if (known != null && !new Log(Storage.of(root, name, resources)).continuesAfter(known.slot)) {
+        if (known != null
+                && new Log(Storage.of(root, name, resources))
+                        .list(known.slot + 1, 1)
+                        .isEmpty()) {
             return known;
         }
         Summary found = Summary.of(TableLog.open(root, name, resources).head().probe());

@@ -103,6 +103,17 @@ class LogRacesTest {
     }
 
     @Test
+    void aProcessThatHasNotOpenedTheTableNoticesASingleNewSlot() {
+        Cluster.Node writer = cluster.start();
+        Ledger reader = cluster.start().ledger;
+        for (int i = 0; i < 3; i++) {
+            writer.append(1);
+            assertThat(reader.newestVersion(TableFixture.NAME, writer.table().id()))
+                    .hasValue(cluster.model.version());
+        }
+    }
+
+    @Test
     void theFloorRisesBeforeAnySlotIsFreed() {
         second.assertCurrent();
         first.store.at(cluster.objects("log/").size(), Kind.DELETE.of("log/"), first.store::crash);
