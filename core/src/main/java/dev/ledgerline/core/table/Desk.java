@@ -68,9 +68,18 @@ final class Desk {
 
     private String once(String key, String id, Proposal write) {
         AtomicReference<@Nullable String> earlier = new AtomicReference<>();
-        table.sequencer().submit(draft -> {
-            earlier.set(draft.tableOfKey(key));
-            return earlier.get() == null ? write.decide(draft) : List.of();
+        table.sequencer().submit(new Proposal() {
+            @Override
+            public List<Entry> decide(TableState draft) {
+                earlier.set(draft.tableOfKey(key));
+                return earlier.get() == null ? write.decide(draft) : List.of();
+            }
+
+            /** Behind a lost drop, a create would leave a void slot of version 0, which misleads a search of the log. */
+            @Override
+            public boolean opensSlot() {
+                return true;
+            }
         });
         return Objects.requireNonNullElse(earlier.get(), id);
     }

@@ -137,7 +137,17 @@ public final class Cleaner {
                 .atOrBefore(state.createdSlot(), needed - 1)
                 .takeWhile(root -> root.slot() >= earliestSlot)
                 .filter(root -> root.slot() < spared.get().slot() && !mayBeThinned(root, state) && isReadable(root))
+                .filter(root -> !mayBeAtVoidSlot(root, state))
                 .findFirst();
+    }
+
+    /** Searches of the log start at the floor, and would not see the fence below it that makes it void. */
+    private boolean mayBeAtVoidSlot(RootName root, TableState state) {
+        try {
+            return table.log().isVoid(table.log().require(root.slot()), state.firstSlot());
+        } catch (CorruptException e) {
+            return true;
+        }
     }
 
     private Optional<RootName> rootOfDroppedTable(TableState state) {

@@ -70,8 +70,7 @@ final class Sweep {
                 List<RunId> runs = slot.entries().stream()
                         .flatMap(entry -> releasedBy(entry).stream())
                         .toList();
-                // A late fence in a freed slot can make a true slot seem void. Its runs then wait for the horizon.
-                if (!runs.isEmpty() && !table.log().isVoid(slot, 0)) {
+                if (!runs.isEmpty() && !mayBeVoid(slot)) {
                     released.addAll(runs);
                 }
                 slots.add(name);
@@ -79,6 +78,15 @@ final class Sweep {
         });
         deleteObjects(root, released);
         store.delete(List.copyOf(slots));
+    }
+
+    /** Damage, or a late fence in a freed slot, can make a true slot seem void. Its runs then wait for the horizon. */
+    private boolean mayBeVoid(Slot slot) {
+        try {
+            return table.log().isVoid(slot, 0);
+        } catch (CorruptException e) {
+            return true;
+        }
     }
 
     /** A damaged slot may be a fence, so it stays. */

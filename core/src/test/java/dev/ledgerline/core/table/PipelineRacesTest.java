@@ -2,18 +2,23 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -71,9 +76,8 @@ class PipelineRacesTest {
         Cluster.Node reader = cluster.start();
         for (long version = 1; version <= cluster.model.version(); version++) {
             assertThat(reader.files(At.version(version))).isEqualTo(cluster.model.at(version));
-            assertThat(reader.table().commitAt(version).adds().get(0).entries())
-                    .matches(entry -> entry.advance() && entry.path().startsWith("file-"));
         }
+        assertHistoryFrom(1);
         assertThat(reader.table().history(Long.MAX_VALUE, 100))
                 .extracting(CommitInfo::author)
                 .containsOnlyNulls();
@@ -106,14 +110,7 @@ class PipelineRacesTest {
         Change change = sequencer.stored(Edit.add("kept", 1));
         RunId run = change.adds().get(0).id();
         Cluster.Node successor = cluster.start();
-        loseSlotBefore(
-                () -> assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer
-                        .table()
-                        .log()
-                        .leadership()
-                        .sequencer()
-                        .submit(draft -> List.of(new Entry.FilesRewritten(List.of(), List.of(), List.of(run))))),
-                () -> successor.append(1));
+        loseSlotBefore(() -> releaseInVain(run), () -> successor.append(1));
         successor.outliveRetention();
 
         assertThat(successor
@@ -123,6 +120,60 @@ class PipelineRacesTest {
                                 CommitOptions.NONE.withIdempotencyKey("kept")))
                 .isEqualTo(cluster.model.apply(Edit.add("kept", 1)));
         cluster.assertDurable();
+    }
+
+    @Test
+    void aVoidSlotNeverBecomesTheFloor() {
+        sequencer.append(1);
+        Cluster.Node successor = cluster.start();
+        loseSlotBefore(
+                () -> {
+                    for (int i = 1; i < Log.MAX_IN_FLIGHT; i++) {
+                        sendInVain(Edit.add("void-" + i, 1));
+                    }
+                },
+                () -> successor.table().checkpoint(false));
+        successor.append(1);
+        cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));
+        successor.append(9);
+        successor.ledger.clean();
+
+        assertThat(successor.table().log().current().firstSlot()).isGreaterThan(1);
+        assertHistoryFrom(5);
+    }
+
+    @Test
+    void aTableCreatedBehindALostDropHidesNoVersion() {
+        sequencer.append(2);
+        Cluster.Node successor = cluster.start();
+        Router router = sequencer.table().router();
+        String id = sequencer.table().id();
+        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(nextSlot())), () -> {
+            assertThatThrownBy(() -> router.ask(new Request.Create("create", "next", Cluster.DEFINITION)))
+                    .isInstanceOf(LedgerlineException.class);
+            successor.append(1);
+            sequencer.ledger.resign();
+        });
+        assertRefused(ErrorCode.BUSY, () -> router.ask(new Request.Drop("drop", id)));
+
+        for (int i = 0; i < 12; i++) {
+            successor.append(1);
+            assertHistoryFrom(1);
+        }
+    }
+
+    @Test
+    void cleanupGoesOnPastADamagedSlotThatALaterOneOverlapped() {
+        RunId run = sequencer.stored(Edit.add("unused", 1)).adds().get(0).id();
+        long first = nextSlot();
+        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(first)), () -> releaseInVain(run));
+        sequencer.append(6);
+        String damaged = cluster.objects(Log.nameOf(first)).get(0);
+        cluster.store.objects().delete(List.of(damaged));
+        cluster.store.objects().create(damaged, ByteBuffer.allocate(20));
+
+        cluster.start().outliveRetention();
+        assertThat(cluster.objects(Log.nameOf(first + 1))).isEmpty();
     }
 
     @Test
@@ -186,6 +237,22 @@ class PipelineRacesTest {
 
     private void sendInVain(Edit edit) {
         assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.send(edit, CommitOptions.NONE.withAuthor("void")));
+    }
+
+    private void releaseInVain(RunId run) {
+        Sequencer term = sequencer.table().log().leadership().sequencer();
+        assertRefused(
+                ErrorCode.OUTCOME_UNKNOWN,
+                () -> term.submit(draft -> List.of(new Entry.FilesRewritten(List.of(), List.of(), List.of(run)))));
+    }
+
+    private void assertHistoryFrom(long first) {
+        Table table = cluster.start().table();
+        for (long version = first; version <= cluster.model.version(); version++) {
+            EntryCursor added = table.commitAt(version).adds().get(0).entries();
+            assertThat(added.advance()).isTrue();
+            assertThat(added.path()).isEqualTo("file-" + version);
+        }
     }
 
     private long nextSlot() {
