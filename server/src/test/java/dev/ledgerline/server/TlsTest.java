@@ -53,6 +53,11 @@ class TlsTest {
             assertThat(send(client, "GET", second.url() + "/v1/tables/t", "")).contains(first.url());
             assertThat(send(client, "GET", first.url() + "/v1/tables/t/files", ""))
                     .endsWith("\"files\":30000}}\n");
+            // A wait looks into its connection, which must go on working.
+            for (int wait = 0; wait < 2; wait++) {
+                assertThat(send(client, "GET", first.url() + "/v1/tables/t/changes?from=1&wait=1", ""))
+                        .isEqualTo("{\"end\":{\"version\":1}}\n");
+            }
         }
     }
 

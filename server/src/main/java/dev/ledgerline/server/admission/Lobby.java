@@ -1,10 +1,12 @@
 package dev.ledgerline.server.admission;
 
 import dev.ledgerline.api.LedgerlineException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the requests in flight, whatever they wait for: a place, their body or a new version. Each holds a few
@@ -15,8 +17,12 @@ public final class Lobby {
     /** One route alone gets three quarters, which is more than a lane's queue, so that fairness is the lane's job. */
     private static final int HELD_PER_FREE = 3;
 
+    private static final int CROWD = 256;
+    private static final Duration SEARCHES_APART = Duration.ofMillis(50);
+
     private final int capacity;
     private final Map<String, Set<Holder>> byRoute = new HashMap<>();
+    private final Map<String, Long> searchedInVainNanos = new HashMap<>();
     private int size;
 
     Lobby(int capacity) {
@@ -33,7 +39,7 @@ public final class Lobby {
         synchronized (this) {
             Set<Holder> present = byRoute.computeIfAbsent(route, unused -> new HashSet<>());
             if (present.size() >= HELD_PER_FREE * (capacity - size)) {
-                stalled = Stalls.worst(present, holder -> holder);
+                stalled = findStalled(route, present);
                 if (stalled == null) {
                     throw LedgerlineException.busy("The coordinator is overloaded: " + present.size()
                             + " such requests are in flight. Nothing was written. Try again, or use another"
@@ -48,6 +54,21 @@ public final class Lobby {
             stalled.cutOff();
         }
         return () -> leave(route, request);
+    }
+
+    /** Asking thousands for every newcomer would keep all other requests waiting for the lock. */
+    private @Nullable Holder findStalled(String route, Set<Holder> present) {
+        Long searchedNanos = searchedInVainNanos.get(route);
+        if (present.size() > CROWD
+                && searchedNanos != null
+                && System.nanoTime() - searchedNanos < SEARCHES_APART.toNanos()) {
+            return null;
+        }
+        Holder stalled = Stalls.worst(present, holder -> holder);
+        if (stalled == null) {
+            searchedInVainNanos.put(route, System.nanoTime());
+        }
+        return stalled;
     }
 
     private synchronized void leave(String route, Holder request) {

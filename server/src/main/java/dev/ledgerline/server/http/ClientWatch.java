@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * open, so nothing else would. Thread-safe, and never blocks.
  */
 final class ClientWatch {
-    private static final Duration LOOKS_APART = Duration.ofMillis(20);
+    /** A full lobby asks after every waiter for each newcomer, and a look is a system call. */
+    private static final Duration LOOKS_APART = Duration.ofMillis(150);
 
     private final EndPoint endPoint;
     private final Runnable closeAfterReply;
