@@ -8,7 +8,7 @@ import dev.ledgerline.core.platform.Platform;
  */
 final class HedgeBudget {
     static final double PER_ANSWER = 0.05;
-    static final double PER_SECOND = 20;
+    static final double PER_SECOND = 5;
     static final int MOST_SAVED = 40;
 
     private static final double LONGEST_PAID_GAP_SECONDS = 0.25;
@@ -29,9 +29,8 @@ final class HedgeBudget {
         saved = Math.min(MOST_SAVED, saved + PER_ANSWER + seconds * PER_SECOND);
     }
 
-    /** @param isEarly for a call that is not yet late, which leaves half of the savings to those that are */
-    synchronized boolean trySpend(boolean isEarly) {
-        boolean affordable = saved >= (isEarly ? MOST_SAVED / 2 : 1);
+    synchronized boolean trySpend() {
+        boolean affordable = saved >= 1;
         saved -= affordable ? 1 : 0;
         return affordable;
     }

@@ -124,7 +124,6 @@ public final class IoScheduler {
     /** The copies of one call. Each runs on a thread of its own, so that the caller can leave a stalled one behind. */
     private final class Race<T> {
         private final IoClass ioClass;
-        private final Kind kind;
         private final long bytes;
         private final Supplier<T> call;
         private final Latencies latencies;
@@ -135,7 +134,6 @@ public final class IoScheduler {
 
         Race(IoClass ioClass, Kind kind, long bytes, Supplier<T> call) {
             this.ioClass = ioClass;
-            this.kind = kind;
             this.bytes = bytes;
             this.call = call;
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
@@ -143,9 +141,7 @@ public final class IoScheduler {
 
         T run() {
             long startNanos = platform.nanoTime();
-            long lateNanos = latencies.lateNanos() + bytes * NANOS_PER_BYTE;
-            // Every plan waits for a read of the log, and a second one costs the store next to nothing.
-            long dueNanos = ioClass == IoClass.LOG && kind == Kind.READ ? latencies.slowNanos() : lateNanos;
+            long dueNanos = latencies.lateNanos() + bytes * NANOS_PER_BYTE;
             send();
             while (true) {
                 long waitedNanos = platform.nanoTime() - startNanos;
@@ -159,20 +155,18 @@ public final class IoScheduler {
                 } else if (Thread.currentThread().isInterrupted()) {
                     throw new NoAnswerException("the wait for the store was interrupted");
                 } else if (mayHedge) {
-                    boolean isEarly = dueNanos < lateNanos;
-                    dueNanos = tryHedge(isEarly) || !isEarly ? Math.max(2 * dueNanos, lateNanos) : lateNanos;
+                    hedgeIfAffordable();
+                    dueNanos *= 2;
                 }
             }
         }
 
-        private boolean tryHedge(boolean isEarly) {
-            if (!hedgeBudget.trySpend(isEarly) || !connections.tryTake(ioClass)) {
-                return false;
+        private void hedgeIfAffordable() {
+            if (hedgeBudget.trySpend() && connections.tryTake(ioClass)) {
+                hedged++;
+                hedges.increment();
+                send();
             }
-            hedged++;
-            hedges.increment();
-            send();
-            return true;
         }
 
         /** Takes over a connection from its caller. */

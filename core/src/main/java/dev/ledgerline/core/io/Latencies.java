@@ -43,14 +43,13 @@ final class Latencies {
         return latest > 2 * usualNanos + NOISE_NANOS;
     }
 
-    /** From when a call is in the slower half by a margin. On a store without a tail, hardly any is. */
-    synchronized long slowNanos() {
-        return medianNanos * 5 / 4 + NOISE_NANOS;
-    }
-
-    /** From when a call is among the slowest twentieth. If more than that stall, they do not count. */
+    /**
+     * From when a call is among the slowest twentieth. On a store without a tail that is no reason to send it again, and if
+     * more than that stall, they must not set the measure.
+     */
     synchronized long lateNanos() {
-        return Math.max(slowNanos(), Math.min(p95Nanos, 4 * slowNanos()));
+        long leastNanos = medianNanos * 5 / 4 + NOISE_NANOS;
+        return Math.max(leastNanos, Math.min(p95Nanos, 4 * leastNanos));
     }
 
     private long[] sorted(int from, int to) {

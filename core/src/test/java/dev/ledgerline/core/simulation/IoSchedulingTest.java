@@ -28,18 +28,11 @@ class IoSchedulingTest {
     private long backgroundBytes;
 
     @Test
-    void aLightLoadOfProbesIsHedgedEarly() {
-        run(() -> callLog(Kind.READ, 20, 100, () -> distant(25, 100)));
-
-        assertThat(percentile(99)).isLessThan(80);
-    }
-
-    @Test
-    void aHeavyLoadOfProbesIsHedgedWithinTheBudget() {
+    void hedgesCutTheTailOfReadsWithinTheBudget() {
         run(() -> callLog(Kind.READ, 400, 10, () -> distant(25, 100)));
 
         assertThat(percentile(99)).isLessThan(100);
-        assertThat(io.hedges()).isLessThan(io.calls() / 8);
+        assertThat(io.hedges()).isLessThan(io.calls() * 7 / 100);
     }
 
     @Test
