@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Stands before one coordinator, and tells one lie once the load is under way. */
 final class LyingProxy implements AutoCloseable {
+    private static final String TABLE_ID = "Ledgerline-Table-Id";
     private static final long FIRST_VERSION_TO_LIE_AT = 20;
 
     enum Lie {
@@ -36,7 +37,9 @@ final class LyingProxy implements AutoCloseable {
         /** Answers a plan of the newest version with a right plan of an older one. */
         STALE_READ,
         /** Renames one file in a plan. */
-        WRONG_FILE
+        WRONG_FILE,
+        /** Passes late commits on to whichever table has the name. */
+        IGNORED_TABLE_ID
     }
 
     private final HttpClient http =
@@ -69,6 +72,10 @@ final class LyingProxy implements AutoCloseable {
     private void handle(HttpExchange exchange) throws IOException {
         String route = exchange.getRequestURI().toString();
         String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+        if (route.contains("-reused")) {
+            handleReusedName(exchange, route, body);
+            return;
+        }
         if (exchange.getRequestHeaders().containsKey("Accept")) {
             HttpResponse<byte[]> arrow = forward(exchange, route, body, List.of("Authorization", "Accept"));
             reply(exchange, arrow.statusCode(), arrow.body());
@@ -96,6 +103,22 @@ final class LyingProxy implements AutoCloseable {
         String text = new String(response.body(), StandardCharsets.UTF_8);
         boolean renames = newestPlan && text.contains(".parquet") && isTimeFor(Lie.WRONG_FILE);
         reply(exchange, response.statusCode(), renames ? text.replaceFirst("\\.parquet", ".orc") : text);
+    }
+
+    private void handleReusedName(HttpExchange exchange, String route, String body) throws IOException {
+        boolean ignoresId = lie == Lie.IGNORED_TABLE_ID && route.contains("/commits");
+        List<String> headers = List.of(TABLE_ID, "Authorization", "Idempotency-Key");
+        HttpResponse<byte[]> response =
+                forward(exchange, route, body, headers.subList(ignoresId ? 1 : 0, headers.size()));
+        response.headers().firstValue(TABLE_ID).ifPresent(id -> {
+            exchange.getResponseHeaders().set(TABLE_ID, id);
+            if (ignoresId
+                    && response.statusCode() == 200
+                    && !id.equals(exchange.getRequestHeaders().getFirst(TABLE_ID))) {
+                hasLied.set(true);
+            }
+        });
+        reply(exchange, response.statusCode(), response.body());
     }
 
     private boolean isNewKey(HttpExchange exchange) {

@@ -66,6 +66,11 @@ class PlantedFaultsTest {
         assertThat(checkThroughProxy(Lie.WRONG_FILE).broken()).contains(Promise.EXACT_READS);
     }
 
+    @Test
+    void aLateCommitToTheNextTableIsCaught() throws Exception {
+        assertThat(checkThroughProxy(Lie.IGNORED_TABLE_ID).broken()).contains(Promise.ONE_TABLE);
+    }
+
     private static Verdict checkThroughProxy(Lie lie) throws Exception {
         Target direct = cluster.target(lie.name());
         Path history = directory.resolve(lie + ".jsonl");

@@ -6,6 +6,8 @@ import java.util.Set;
 
 /** The content of a commit or of a task's result. */
 public record Actions(List<DataFile> adds, List<String> removes, boolean dataChange) {
+    public static final Actions NONE = new Actions(List.of(), List.of(), true);
+
     public Actions {
         adds = List.copyOf(adds);
         removes = List.copyOf(removes);

@@ -25,7 +25,10 @@ import java.util.List;
     @JsonSubTypes.Type(Event.Reached.class),
     @JsonSubTypes.Type(Event.Command.class),
     @JsonSubTypes.Type(Event.RowVersion.class),
-    @JsonSubTypes.Type(Event.Gone.class)
+    @JsonSubTypes.Type(Event.Gone.class),
+    @JsonSubTypes.Type(Event.Write.class),
+    @JsonSubTypes.Type(Event.Delivery.class),
+    @JsonSubTypes.Type(Event.TableVersion.class)
 })
 public sealed interface Event {
     record Setup(long time, long retentionMicros) implements Event {}
@@ -42,8 +45,8 @@ public sealed interface Event {
     record Merge(String id, long readVersion, Condition condition, boolean serializable, int tasks, long files)
             implements Event {}
 
-    /** The id that came back when the request that had opened a merge was repeated with its key. */
-    record Reopened(String id, String idOfRepeat) implements Event {}
+    /** What came back when the request that had opened a merge was repeated with its key, before or after its end. */
+    record Reopened(String id, String idOfRepeat, boolean openAfterItsEnd) implements Event {}
 
     /** The paths that a vacuum said it had deleted. */
     record Vacuumed(long start, long end, List<String> paths) implements Event {}
@@ -93,6 +96,31 @@ public sealed interface Event {
 
     /** When a committed file of real rows was first missed in the store. */
     record Gone(long time, String path) implements Event {}
+
+    /**
+     * A write to the name that is dropped and created again. Its id is its key, its author and its calls' subject.
+     *
+     * @param table the id of the table that it names; empty for a create
+     * @param opening the id of the write that opened the merge that it is about, or empty
+     * @param number the version that a restore names, the epoch of a commit, or {@link Question#NONE}
+     */
+    record Write(String id, Question.Kind kind, String table, String opening, Actions actions, long number)
+            implements Event {
+        /** The one streaming writer. */
+        public static final String APP = "stream";
+    }
+
+    /**
+     * One exchange about that name: a copy of a {@link Write}, or a read.
+     *
+     * @param table the id that a successful reply states, or empty
+     * @param merges the ids of the merges that the reply shows
+     * @param epoch the last epoch that a description shows, or {@link Question#NONE}
+     */
+    record Delivery(Call call, String table, boolean skipped, List<String> merges, long epoch) implements Event {}
+
+    /** A version of one of the tables that had that name, and the id of the write that the log attributes it to. */
+    record TableVersion(String table, long version, String write, Actions actions) implements Event {}
 
     enum Resource {
         MEMORY,

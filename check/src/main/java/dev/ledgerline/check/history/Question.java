@@ -35,7 +35,11 @@ public record Question(Kind kind, String subject, int task, long version, Condit
         ABANDON_MERGE,
         CHECKPOINT,
         VERIFY,
-        VACUUM
+        VACUUM,
+        CREATE,
+        DROP,
+        ALTER,
+        RESTORE
     }
 
     public static Question of(Kind kind) {

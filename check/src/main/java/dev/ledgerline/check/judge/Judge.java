@@ -1,6 +1,7 @@
 package dev.ledgerline.check.judge;
 
 import dev.ledgerline.check.history.Event.Call;
+import dev.ledgerline.check.history.Event.Delivery;
 import dev.ledgerline.check.history.Event.Fault;
 import dev.ledgerline.check.history.Event.Logged;
 import dev.ledgerline.check.history.Event.Reached;
@@ -9,6 +10,7 @@ import dev.ledgerline.check.history.Event.Usage;
 import dev.ledgerline.check.history.History;
 import dev.ledgerline.check.history.Question.Kind;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +33,7 @@ public final class Judge {
             new VacuumRules(run).check();
         }
         new RowRules(history, verdict).check();
+        new ReusedNameRules(history, verdict).check();
         new ServiceRules(run).check();
         return verdict;
     }
@@ -49,13 +52,10 @@ public final class Judge {
                                 .map(Logged::version)
                                 .distinct()
                                 .count()));
-        for (Kind kind : Kind.values()) {
-            Map<String, Long> codes = history.calls(kind).stream()
-                    .collect(Collectors.groupingBy(call -> call.answer().code(), TreeMap::new, Collectors.counting()));
-            run.verdict()
-                    .note("  %-21s %s"
-                            .formatted(kind.name().toLowerCase(Locale.ROOT).replace('_', ' '), codes));
-        }
+        noteAnswers(run, history.all(Call.class));
+        run.verdict().note("To the name that is dropped and created again:");
+        noteAnswers(
+                run, history.all(Delivery.class).stream().map(Delivery::call).toList());
         run.verdict()
                 .note("Mechanisms seen at work: "
                         + history.all(Reached.class).stream()
@@ -69,5 +69,16 @@ public final class Judge {
                             .note("Peak %s: %d MiB of %d"
                                     .formatted(resource, usage.peakBytes() >> 20, usage.limitBytes() >> 20)));
         }
+    }
+
+    private static void noteAnswers(Case run, List<Call> calls) {
+        Map<Kind, Map<String, Long>> codes = calls.stream()
+                .collect(Collectors.groupingBy(
+                        call -> call.question().kind(),
+                        TreeMap::new,
+                        Collectors.groupingBy(call -> call.answer().code(), TreeMap::new, Collectors.counting())));
+        codes.forEach((kind, counts) -> run.verdict()
+                .note("  %-21s %s"
+                        .formatted(kind.name().toLowerCase(Locale.ROOT).replace('_', ' '), counts)));
     }
 }

@@ -32,7 +32,7 @@ final class Log {
             proposal.actions().adds().forEach(file -> proposalsBySize.put(file.size(), proposal));
         }
         Map<Long, Actions> known = knownVersions(history, verdict);
-        Actions next = new Actions(List.of(), List.of(), true);
+        Actions next = Actions.NONE;
         while (next != null) {
             versions.add(next);
             sourcesByVersion.add(trace(next));

@@ -37,7 +37,10 @@ final class MergeRules {
                 run.history().callsBySubject(Kind.READ_TASK, Kind.COMMIT_MERGE, Kind.ABANDON_MERGE);
         run.history()
                 .all(Reopened.class)
-                .forEach(repeat -> run.expect(Promise.EXACTLY_ONCE, repeat.id().equals(repeat.idOfRepeat()), repeat));
+                .forEach(repeat -> run.expect(
+                        Promise.EXACTLY_ONCE,
+                        repeat.id().equals(repeat.idOfRepeat()) && !repeat.openAfterItsEnd(),
+                        repeat));
         run.history().all(Merge.class).parallelStream()
                 .filter(merge -> run.covers(merge.readVersion()))
                 .forEach(merge -> {

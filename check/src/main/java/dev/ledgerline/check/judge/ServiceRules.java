@@ -2,6 +2,7 @@ package dev.ledgerline.check.judge;
 
 import dev.ledgerline.check.history.Answer;
 import dev.ledgerline.check.history.Event.Call;
+import dev.ledgerline.check.history.Event.Delivery;
 import dev.ledgerline.check.history.Event.Fault;
 import dev.ledgerline.check.history.Event.Malformed;
 import dev.ledgerline.check.history.Event.Resource;
@@ -23,6 +24,7 @@ record ServiceRules(Case run) {
     void check() {
         run.history().all(Malformed.class).forEach(reply -> run.expect(Promise.SOUND, false, reply));
         run.history().all(Call.class).forEach(this::checkSoundness);
+        run.history().all(Delivery.class).forEach(delivery -> checkSoundness(delivery.call()));
         for (Usage usage : run.history().all(Usage.class)) {
             run.expect(
                     usage.resource() == Resource.MEMORY ? Promise.MEMORY : Promise.SPILL_CAP,

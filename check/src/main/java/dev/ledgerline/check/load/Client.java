@@ -1,6 +1,7 @@
 package dev.ledgerline.check.load;
 
 import dev.ledgerline.check.history.Answer;
+import dev.ledgerline.check.history.Event;
 import dev.ledgerline.check.history.Event.Call;
 import dev.ledgerline.check.history.Event.Malformed;
 import dev.ledgerline.check.history.Question;
@@ -26,9 +27,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 
 /** Sends requests for one table to any of the coordinators, and records each exchange. Thread-safe. */
 final class Client {
+    private static final String TABLE_ID = "Ledgerline-Table-Id";
     private static final Duration GIVE_UP = Duration.ofMinutes(2);
     private static final int REPLY_TIMEOUT_SECONDS = 30;
     private static final int RETRY_PAUSE_MILLIS = 100;
@@ -40,8 +43,10 @@ final class Client {
     private final Set<Long> acknowledged = ConcurrentHashMap.newKeySet();
     private final Target target;
     private final Recorder recorder;
+    private final BiFunction<Call, Reply, Event> asEvent;
 
-    Client(Target target, Recorder recorder) {
+    Client(Target target, Recorder recorder, BiFunction<Call, Reply, Event> asEvent) {
+        this.asEvent = asEvent;
         this.target = target;
         this.recorder = recorder;
     }
@@ -110,7 +115,7 @@ final class Client {
         long start = recorder.now();
         Reply reply = exchange(url, request);
         long end = recorder.now();
-        recorder.add(new Call(url, start, end, request.question(), reply.answer()));
+        recorder.add(asEvent.apply(new Call(url, start, end, request.question(), reply.answer()), reply));
         reply.defect(request)
                 .ifPresent(defect -> recorder.add(new Malformed(url, end, request.route() + ": " + defect)));
         if (request.question().kind() == Kind.COMMIT && reply.answer().succeeded()) {
@@ -127,6 +132,14 @@ final class Client {
 
     void inBackground(Request request, int coordinator) {
         Future<Reply> unused = attempts.submit(() -> once(request, coordinator));
+    }
+
+    /** Sends a request once after a delay, as a network that had held it up would. */
+    void late(Request request, long delayMillis) {
+        Future<Reply> unused = attempts.submit(() -> {
+            Thread.sleep(delayMillis);
+            return once(request, anyCoordinator());
+        });
     }
 
     /** Waits for the attempts that were overtaken, so that the record holds them all. */
@@ -147,13 +160,20 @@ final class Client {
         if (!request.key().isEmpty()) {
             builder.header("Idempotency-Key", request.key());
         }
+        if (!request.tableId().isEmpty()) {
+            builder.header(TABLE_ID, request.tableId());
+        }
         if (request.asksForArrow()) {
             builder.header("Accept", ArrowPlan.MEDIA_TYPE);
         }
         Future<HttpResponse<byte[]>> pending = http.sendAsync(builder.build(), BodyHandlers.ofByteArray());
         try {
             HttpResponse<byte[]> response = pending.get(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-            return Reply.parse(request, response.statusCode(), response.body());
+            return Reply.parse(
+                    request,
+                    response.statusCode(),
+                    response.headers().firstValue(TABLE_ID).orElse(""),
+                    response.body());
         } catch (ExecutionException | TimeoutException e) {
             pending.cancel(true);
             return Reply.none(e.toString());

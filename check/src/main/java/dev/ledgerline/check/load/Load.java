@@ -30,6 +30,7 @@ public final class Load {
     private final Operator operator;
     private final List<Follower> followers;
     private final Follower gapFiller;
+    private final ReusedName reused;
 
     /** What goes wrong while the clients work. All of it is mended when this returns. */
     public interface Trouble {
@@ -39,9 +40,11 @@ public final class Load {
     public Load(LoadOptions options, Target target, Recorder recorder) {
         this.options = options;
         coordinators = target.coordinators().size();
-        table = new Table(new Client(target, recorder), recorder, target.tokens(), new DataFiles(target));
+        table = new Table(
+                new Client(target, recorder, (call, reply) -> call), recorder, target.tokens(), new DataFiles(target));
         random = new Random(options.seed);
         operator = new Operator(table, random, Math.max(LEAST_BULK_FILES, options.files / 20));
+        reused = new ReusedName(target, recorder, new Random(options.seed));
         gapFiller = new Follower(table, coordinators);
         followers = IntStream.range(0, coordinators)
                 .mapToObj(number -> new Follower(table, number))
@@ -72,6 +75,7 @@ public final class Load {
             addWriters(working);
             addReaders(working);
             addUpkeep(working);
+            reused.workIn(working);
             trouble.lastFor(Duration.ofSeconds(options.seconds));
         } finally {
             working.stop();
@@ -150,6 +154,7 @@ public final class Load {
             follower.step();
         }
         gapFiller.fillGaps();
+        reused.finish();
         table.client().finish();
         table.files().missing().ifPresent(missing -> table.recorder()
                 .add(new Survey(table.recorder().now(), missing)));

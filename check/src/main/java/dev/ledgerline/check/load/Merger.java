@@ -47,20 +47,27 @@ record Merger(Table table, Random random, int tasks) {
                     reply.path("tasks").asInt(),
                     reply.path("files").asLong());
             table.recorder().add(merge);
-            Reply repeated = send(open.meaning(Question.of(Kind.REOPEN_MERGE)));
-            if (repeated.answer().succeeded()) {
-                table.recorder()
-                        .add(new Reopened(merge.id(), repeated.last().path("id").asText()));
-            }
-            carryOut(merge);
+            reopen(open, merge, false);
+            boolean committed = carryOut(merge);
+            reopen(open, merge, committed || send(abandon(merge.id())).answer().succeeded());
         }
     }
 
-    private void carryOut(Merge merge) throws InterruptedException {
+    private void reopen(Request open, Merge merge, boolean hasEnded) throws InterruptedException {
+        Reply repeated = send(open.meaning(Question.of(Kind.REOPEN_MERGE)));
+        if (repeated.answer().succeeded()) {
+            boolean isOpen = repeated.last().path("state").asText().equals("open");
+            table.recorder()
+                    .add(new Reopened(merge.id(), repeated.last().path("id").asText(), hasEnded && isOpen));
+        }
+    }
+
+    /** Returns whether the merge was committed. */
+    private boolean carryOut(Merge merge) throws InterruptedException {
         double share = random.nextInt(3) == 0 ? 0.7 : 0.02;
         for (int task = 0; task < merge.tasks(); task++) {
             if (!work(merge, task, share)) {
-                return;
+                return false;
             }
         }
         Request commit = request(
@@ -68,10 +75,12 @@ record Merger(Table table, Random random, int tasks) {
         if (random.nextInt(8) == 0) {
             table.client().inBackground(abandon(merge.id()));
         }
-        if (send(commit).answer().succeeded()) {
+        boolean committed = send(commit).answer().succeeded();
+        if (committed) {
             send(result(merge, 0, table.append(1, merge.condition().day())));
             send(commit);
         }
+        return committed;
     }
 
     private boolean work(Merge merge, int task, double share) throws InterruptedException {

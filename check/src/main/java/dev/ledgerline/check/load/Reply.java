@@ -12,16 +12,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** A reply's summary for the record, and its body for the client that asked. */
-record Reply(Answer answer, Body body) {
+/** A reply's summary for the record, its body for the client that asked, and the table's id if it succeeded. */
+record Reply(Answer answer, Body body, String tableId) {
     private static final Set<Kind> LIST_FILES = EnumSet.of(Kind.PLAN, Kind.READ_SPLIT, Kind.READ_TASK);
     private static final Set<Kind> LIST_ACTIONS = EnumSet.of(Kind.CHANGES, Kind.PAST_CHANGES, Kind.VACUUM);
 
     static Reply none(String why) {
-        return new Reply(Answer.none(why), new Body(false));
+        return new Reply(Answer.none(why), new Body(false), "");
     }
 
-    static Reply parse(Request request, int status, byte[] bytes) throws IOException {
+    static Reply parse(Request request, int status, String tableId, byte[] bytes) throws IOException {
         Body body = new Body(request.asksForStatistics());
         if (status == 200 && request.asksForArrow()) {
             ArrowPlan.read(bytes, body);
@@ -33,7 +33,7 @@ record Reply(Answer answer, Body body) {
                 }
             }
         }
-        return new Reply(summarize(request.question().kind(), status, body), body);
+        return new Reply(summarize(request.question().kind(), status, body), body, status / 100 == 2 ? tableId : "");
     }
 
     private static Answer summarize(Kind kind, int status, Body body) {

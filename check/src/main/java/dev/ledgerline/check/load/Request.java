@@ -9,17 +9,26 @@ import java.time.Duration;
  * @param route the part of the URL after the table's own
  * @param token empty for none
  * @param key the idempotency key, or empty for none
+ * @param tableId the table that it names, or empty for whichever has the name
  */
-record Request(Question question, String method, String route, String token, String key, String body) {
+record Request(Question question, String method, String route, String token, String key, String body, String tableId) {
     private static final int LARGE_BODY = 100_000;
     private static final int BYTES_PER_SECOND = 10_000_000;
+
+    Request(Question question, String method, String route, String token, String key, String body) {
+        this(question, method, route, token, key, body, "");
+    }
 
     Request(Question question, String method, String route, String token) {
         this(question, method, route, token, "", "");
     }
 
     Request withBody(String newBody) {
-        return new Request(question, method, route, token, key, newBody);
+        return new Request(question, method, route, token, key, newBody, tableId);
+    }
+
+    Request naming(String newTableId) {
+        return new Request(question, method, route, token, key, body, newTableId);
     }
 
     Request asArrow() {
@@ -30,7 +39,7 @@ record Request(Question question, String method, String route, String token, Str
     }
 
     Request meaning(Question newQuestion) {
-        return new Request(newQuestion, method, route, token, key, body);
+        return new Request(newQuestion, method, route, token, key, body, tableId);
     }
 
     boolean asksForArrow() {
