@@ -1,6 +1,7 @@
 package dev.ledgerline.cli;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.StandardOutput;
 import java.io.BufferedOutputStream;
@@ -32,14 +33,16 @@ final class ChangesCommand extends TableCommand {
     private boolean follow;
 
     @Override
-    void run(TableClient table) throws IOException {
+    void run(TableClient named) throws IOException {
         if (follow && to != null) {
             throw LedgerlineException.badRequest("Give --to or --follow, not both.");
         }
         if (!follow && from == null) {
             throw LedgerlineException.badRequest("Say where to start with --from, or give --follow.");
         }
-        long start = from == null ? table.describe().version() : from;
+        TableInfo newest = named.describe();
+        TableClient table = named.withId(newest.id());
+        long start = from == null ? newest.version() : from;
         try (OutputStream lines = new BufferedOutputStream(new StandardOutput(), 1 << 16)) {
             if (follow) {
                 table.followCopying(start, lines, () -> {

@@ -28,9 +28,10 @@ final class RestoreCommand extends TableCommand {
             throw LedgerlineException.badRequest("Say what to restore, with --version or --timestamp.");
         }
         TableInfo wanted = table.describe(at.at());
+        TableClient same = table.withId(wanted.id());
         long earlier = wanted.version();
-        List<Field> columns = table.describe().schema();
-        long restored = Progress.during("Restoring", () -> table.restore(earlier, write.options()));
+        List<Field> columns = same.describe().schema();
+        long restored = Progress.during("Restoring", () -> same.restore(earlier, write.options()));
         output.printVersion("Restored version " + earlier + " as", restored);
         List<String> added = columns.stream()
                 .map(Field::name)

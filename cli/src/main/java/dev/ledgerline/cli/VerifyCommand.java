@@ -3,6 +3,7 @@ package dev.ledgerline.cli;
 import static dev.ledgerline.command.Counts.count;
 
 import dev.ledgerline.api.VerifyReport;
+import dev.ledgerline.client.TableClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -32,10 +33,15 @@ final class VerifyCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Report report = upkeep.run(
                 "Verifying",
-                table -> withData(table.verify(), version -> DataVerifier.problemsOf(table, version)),
+                this::verifyRemotely,
                 table -> withData(table.verify(), version -> DataVerifier.problemsOf(table, version)));
         output.print(report, () -> describe(report));
         return report.problems().isEmpty() ? 0 : ExitCodes.FAILED;
+    }
+
+    private Report verifyRemotely(TableClient named) {
+        TableClient table = data ? named.withId(named.describe().id()) : named;
+        return withData(table.verify(), version -> DataVerifier.problemsOf(table, version));
     }
 
     /** A damaged log may list the wrong files, so its problems come first. */

@@ -53,6 +53,10 @@ public final class Append {
                 return copy(files);
             }
             TableInfo info = existing != null ? existing : table.describe();
+            if (!info.schema().equals(definition.schema())
+                    || !info.partitionBy().equals(definition.partitionBy())) {
+                return copy(files); // The new table has been altered or replaced already.
+            }
             NewFiles stored = new NewFiles(new TableFolder(info.location()), info.id(), written);
             List<DataFile> entries = stored.entries();
             CommitResult result = commitOrDiscard(info, stored);
@@ -174,8 +178,10 @@ public final class Append {
         if (entries.isEmpty() && commit.epoch() == null) {
             return CommitResult.at(info.version());
         }
-        return table.commitForResult(
-                Actions.of(entries, List.of()), commit.operation() == null ? commit.withOperation("append") : commit);
+        return table.withId(info.id())
+                .commitForResult(
+                        Actions.of(entries, List.of()),
+                        commit.operation() == null ? commit.withOperation("append") : commit);
     }
 
     private boolean hasEpoch(TableInfo info) {

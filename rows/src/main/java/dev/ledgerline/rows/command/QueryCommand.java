@@ -71,7 +71,7 @@ final class QueryCommand implements Callable<Integer> {
     private static void explain(Query query, LedgerlineClient client) throws IOException {
         query.check();
         for (TablePlan plan : query.plans()) {
-            String levels = ExplanationText.of(client.table(plan.table()).explain(plan.request()));
+            String levels = ExplanationText.of(plan.in(client).explain(plan.request()));
             StandardOutput.print(title(plan) + ", where " + plan.condition() + "\n" + levels + "\n");
         }
     }

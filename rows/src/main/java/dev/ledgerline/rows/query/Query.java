@@ -131,7 +131,7 @@ public final class Query implements AutoCloseable {
 
     private List<DataFile> filesOf(TablePlan table) {
         List<DataFile> files = new ArrayList<>();
-        try (Plan plan = client.table(table.table()).plan(table.request())) {
+        try (Plan plan = table.in(client).plan(table.request())) {
             for (DataFile file : plan) {
                 if (files.size() == MAX_FILES) {
                     throw LedgerlineException.tooLarge(("The query needs more than %,d files of '%s', the limit for one"

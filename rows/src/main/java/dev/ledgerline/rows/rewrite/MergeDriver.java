@@ -149,7 +149,7 @@ final class MergeDriver {
     }
 
     private List<Integer> missingTasks(MergeInfo opened, Staging staging) {
-        MergeInfo info = Sweep.describe(table, opened.id());
+        MergeInfo info = Sweep.describeUnlessDropped(table, opened.id());
         if (info == null) {
             String failure = staging.failure();
             throw LedgerlineException.badRequest(

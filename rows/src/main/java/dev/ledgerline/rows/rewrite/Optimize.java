@@ -38,10 +38,10 @@ public final class Optimize {
     private long newFiles;
     private long contestedFiles;
 
-    private Optimize(TableClient table, long targetBytes, @Nullable String author) {
-        this.table = table;
+    private Optimize(TableClient named, long targetBytes, @Nullable String author) {
         this.targetBytes = targetBytes;
-        read = table.describe();
+        read = named.describe();
+        table = named.withId(read.id());
         version = read.version();
         // It depends on no rows but those of the files that it removes.
         commit = CommitOptions.NONE
@@ -65,7 +65,7 @@ public final class Optimize {
         }
         Optimize run = new Optimize(table, targetBytes, author);
         try (Engine engine = Engine.open();
-                Plan plan = table.plan(PlanRequest.where(where).at(At.version(run.read.version())))) {
+                Plan plan = run.table.plan(PlanRequest.where(where).at(At.version(run.read.version())))) {
             SmallFiles.forEachBatch(engine, plan, targetBytes, run::pack);
         }
         return new OptimizeReport(run.version, run.packedFiles, run.newFiles, run.contestedFiles);

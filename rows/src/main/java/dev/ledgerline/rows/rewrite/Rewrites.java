@@ -24,8 +24,8 @@ public final class Rewrites {
     private final MergeDriver driver;
 
     public Rewrites(LedgerlineClient client, String name, RewriteOptions options) {
-        table = client.table(name);
-        TableInfo info = table.describe();
+        TableInfo info = client.table(name).describe();
+        table = client.table(name).withId(info.id());
         definition = info.definition();
         driver = new MergeDriver(client, table, info.location(), options);
     }

@@ -31,7 +31,7 @@ final class Sweep {
 
     static void run(TableClient table, Store store) {
         for (String merge : store.folders(Staging.FOLDER)) {
-            MergeInfo info = describe(table, merge);
+            MergeInfo info = describeUnlessDropped(table, merge);
             if (info == null || !info.state().equals(MergeInfo.OPEN)) {
                 sweep(table, store, new Staging(store, merge), info);
             }
@@ -71,6 +71,15 @@ final class Sweep {
             }
             throw e;
         }
+    }
+
+    /** Like {@link #describe}, but throws if the table is gone. The merge may then be open in the next of its name. */
+    static @Nullable MergeInfo describeUnlessDropped(TableClient table, String merge) {
+        MergeInfo info = describe(table, merge);
+        if (info == null) {
+            table.describe();
+        }
+        return info;
     }
 
     private static Set<String> garbage(TableClient table, @Nullable MergeInfo merge, List<Staging.Listing> listings) {
