@@ -110,8 +110,9 @@ public final class MergeDesk {
     }
 
     /** Abandoning twice is fine; abandoning after the commit is a conflict. */
-    public void abandon(RunId id) {
+    public void abandon(String tableId, RunId id) {
         table.sequencer().submit(draft -> {
+            table.requireSame(draft, tableId);
             if (draft.merge(id).isPresent()) {
                 return List.of(new Entry.MergeAbandoned(id));
             }
@@ -162,7 +163,7 @@ public final class MergeDesk {
             watch.listResults();
             if (watch.leases.idleMillis(steadyMillis()) > MAX_IDLE.toMillis()) {
                 LOG.info("Abandoning merge {} of {}, which has been idle for {}", merge.id(), table.name(), MAX_IDLE);
-                abandon(merge.id());
+                abandon(state.id(), merge.id());
             } else {
                 watch.follow();
             }

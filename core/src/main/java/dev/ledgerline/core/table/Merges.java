@@ -168,8 +168,7 @@ public final class Merges {
 
     public void abandon(String id) {
         RunId merge = parse(id);
-        requireKnown(merge);
-        router.send(new Request.AbandonMerge(merge));
+        router.send(new Request.AbandonMerge(requireKnown(merge).id(), merge));
     }
 
     /** Keeps a task, of a merge or a compaction, with its worker for another {@link Lease#DURATION}. */

@@ -91,10 +91,10 @@ sealed interface Request {
         }
     }
 
-    record AbandonMerge(RunId id) implements Request {
+    record AbandonMerge(String tableId, RunId id) implements Request {
         @Override
         public Answer answer(Desk desk) {
-            desk.merges().abandon(id);
+            desk.merges().abandon(tableId, id);
             return Answer.of(NOTHING);
         }
     }

@@ -11,6 +11,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
@@ -146,6 +147,20 @@ class LateCopiesTest {
         assertRefused(
                 ErrorCode.OUTCOME_UNKNOWN, () -> follower.table().commitLines(lines, lines.length, CommitOptions.NONE));
         assertThat(follower.version()).isZero();
+    }
+
+    @Test
+    void anAbandonmentThatADropOvertakesDoesNotCallACommittedMergeAbandoned() {
+        Merges merges = sequencer.table().merges();
+        String merge = merges.open(MergeRequest.of(null, 1)).id();
+        merges.putResult(merge, 0, Change.EMPTY);
+        merges.commit(merge);
+        follower.link = delivery -> {
+            recreate();
+            return delivery.arrive();
+        };
+
+        assertRefused(ErrorCode.NOT_FOUND, () -> follower.table().merges().abandon(merge));
     }
 
     @Test
