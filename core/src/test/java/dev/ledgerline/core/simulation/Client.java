@@ -24,6 +24,7 @@ import java.util.function.Function;
 /** Commits, restores, reads and runs the operator's commands, each at any coordinator. */
 final class Client {
     private static final int ATTEMPTS = 4;
+    private static final int LONGEST_DELAY_MILLIS = 5_000;
 
     private final World world;
     private final Truth truth;
@@ -142,17 +143,32 @@ final class Client {
     /** A write with a key is repeated until it is acknowledged, and sometimes beyond. One without is sent once. */
     private void send(Write write, BiFunction<Table, CommitOptions, Long> work) {
         boolean keyed = world.chance(80);
+        if (keyed && world.chance(10)) {
+            later(() -> attempt(write, write.name, work));
+        }
         for (int left = keyed ? ATTEMPTS : 1; left > 0; left--) {
-            Write.Attempt attempt = write.newAttempt(truth.revealedVersion());
-            CommitOptions options =
-                    write.options.withIdempotencyKey(keyed ? write.name : null).withAuthor(attempt.author);
-            boolean acknowledged = ask(table -> world.referee.write(attempt, () -> work.apply(table, options)))
-                    .isPresent();
-            if ((acknowledged || attempt.refused) && world.chance(75)) {
+            if (attempt(write, keyed ? write.name : null, work) && world.chance(75)) {
                 return;
             }
             world.sleepUpTo(world.chance(10) ? 3000 : 100);
         }
+    }
+
+    /** Returns whether it was acknowledged or refused. */
+    private boolean attempt(Write write, String key, BiFunction<Table, CommitOptions, Long> work) {
+        Write.Attempt attempt = write.newAttempt(truth.revealedVersion());
+        CommitOptions options = write.options.withIdempotencyKey(key).withAuthor(attempt.author);
+        return ask(table -> world.referee.write(attempt, () -> work.apply(table, options)))
+                        .isPresent()
+                || attempt.refused;
+    }
+
+    /** Delivers a copy that the network has held up, beside whatever this client does next. */
+    void later(Runnable delivery) {
+        machine.start(() -> {
+            world.sleepUpTo(world.chance(30) ? 20 : LONGEST_DELAY_MILLIS);
+            delivery.run();
+        });
     }
 
     /** Puts a small change into the store, as the coordinator does with a large one. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.table.TableFixture;
 import dev.ledgerline.core.table.TableStatus;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +44,7 @@ final class ReadPromises {
         public void afterStep() {
             for (Network.Coordinator coordinator : world.network.coordinators()) {
                 for (TableStatus table : coordinator.ledger().status()) {
-                    if (table.version() > world.truth.model.version()) {
+                    if (table.name().equals(TableFixture.NAME) && table.version() > world.truth.model.version()) {
                         throw new AssertionError(coordinator.machine().address + " is at version " + table.version());
                     }
                 }

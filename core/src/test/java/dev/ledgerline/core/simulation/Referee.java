@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
 
 /** Tells every promise of every step and answer. Answers are judged as they are given, even if no client hears them. */
 final class Referee {
-    private static final Set<ErrorCode> WROTE_NOTHING =
+    static final Set<ErrorCode> WROTE_NOTHING =
             Set.of(ErrorCode.BUSY, ErrorCode.CONFLICT, ErrorCode.NOT_FOUND, ErrorCode.VERSION_EXPIRED);
 
     private final World world;
@@ -75,7 +75,9 @@ final class Referee {
     }
 
     private static String dataFileDeletedBy(StoreStep step) {
-        return step.kind() == Kind.DELETE && !step.name().startsWith(Truth.FOLDER)
+        return step.kind() == Kind.DELETE
+                        && step.name().startsWith(TableFixture.NAME + "/")
+                        && !step.name().startsWith(Truth.FOLDER)
                 ? step.name().substring(TableFixture.NAME.length() + 1)
                 : null;
     }
@@ -140,11 +142,17 @@ final class Referee {
     /** Brings the truth up to this moment. */
     void follow() {
         world.scheduler.guarded(() -> truth.follow(version -> ask(promise -> promise.landed(version))));
+        world.scheduler.guarded(world.generations::follow);
+    }
+
+    /** Runs a check against the truth of this moment. */
+    void judge(Runnable check) {
+        follow();
+        world.scheduler.guarded(check);
     }
 
     private void judge(Consumer<Promise> check) {
-        follow();
-        world.scheduler.guarded(() -> ask(check));
+        judge(() -> ask(check));
     }
 
     private void ask(Consumer<Promise> check) {

@@ -21,6 +21,9 @@ final class Simulation {
     /** Outlasts every pause that the storm began. */
     private static final Duration CALM = Duration.ofSeconds(20);
 
+    /** The share of seeds with a second name, which is dropped and created again. It makes a seed much longer. */
+    private static final int REUSING_PERCENT = 30;
+
     private final World world;
     private boolean loaded = true;
 
@@ -54,6 +57,9 @@ final class Simulation {
         startClients("restorer", 1, 2500, Client::restore);
         startClients("analyst", 1, 2000, merging::runMerge);
         startClients("worker", 2, 700, merging::work);
+        if (world.chance(REUSING_PERCENT)) {
+            startClients("latecomer", 3, 400, new LateCopies(world)::step);
+        }
         world.faults.rage(Duration.ofSeconds(world.chance(5) ? 90 : 25));
         loaded = false;
         audit(3);
@@ -106,7 +112,8 @@ final class Simulation {
         }
         if (!world.truth.damage.isBeyondRepair()) {
             assertThat(world.network.coordinators().stream()
-                            .flatMap(coordinator -> coordinator.ledger().status().stream()))
+                            .flatMap(coordinator -> coordinator.ledger().status().stream())
+                            .filter(table -> table.name().equals(TableFixture.NAME)))
                     .as("checkpoints after the faults stopped")
                     .anyMatch(table -> table.version() - table.lastCheckpoint() < table.checkpointInterval());
         }

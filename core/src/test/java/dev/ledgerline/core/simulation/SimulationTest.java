@@ -38,6 +38,8 @@ class SimulationTest {
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
                     .containsKeys("overlapping slot");
+            assertThat(Generations.Kind.values())
+                    .allSatisfy(kind -> assertThat(counts).containsKey("late " + kind + " after a drop"));
         }
     }
 

@@ -1,9 +1,6 @@
 package dev.ledgerline.core.simulation;
 
-import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
@@ -36,22 +33,20 @@ final class Truth {
     final Set<String> doomed = new HashSet<>();
 
     private final World world;
+    private final DurableLog log;
     private final List<Version> versions = new ArrayList<>();
     private final List<Map<String, Long>> epochs = new ArrayList<>(List.of(Map.of()));
     private final Map<String, Write> writes = new HashMap<>();
     private final Map<String, Long> counts = new TreeMap<>();
     private Runs runs;
     private long revealedVersion;
-    private boolean marked;
-    private long term;
-    private long nextSlot;
-    private String nextSlotName = FOLDER + Log.nameOf(0);
 
     /** A commit in the log, with the actions that it holds there. */
     record Version(long number, Write write, Entry.Commit commit, Edit edit) {}
 
     Truth(World world) {
         this.world = world;
+        this.log = new DurableLog(world, TableFixture.NAME);
         this.damage = new Damage(world);
     }
 
@@ -76,35 +71,25 @@ final class Truth {
 
     /** Takes in the slots that have become durable, and shows each new version to {@code judge} before it applies. */
     void follow(Consumer<Version> judge) {
-        while (world.store.isDurable(nextSlotName)) {
-            Slot slot = Envelope.SLOT.read(world.store.objects(), nextSlotName, Slot.class);
-            if (slot.entries().get(0) instanceof Entry.Fence fence) {
-                term = fence.term();
-                marked = fence.marked();
-            }
-            if (slot.term() != term) {
-                count("void slot");
-            } else if (slot.unconfirmed() > 0 && !slot.isFence()) {
-                count("overlapping slot");
-            }
-            for (Entry entry : slot.term() == term ? slot.entries() : List.<Entry>of()) {
-                world.scheduler.note("slot " + nextSlot + " holds " + describe(entry));
-                count(entry.getClass().getSimpleName());
-                damage.note(entry, nextSlot);
-                if (entry instanceof Entry.Commit commit) {
-                    Write write = writes.get(commit.author().split("\\.", -1)[0]);
-                    Version version = new Version(commit.version(), write, commit, actionsOf(commit.change()));
-                    judge.accept(version);
-                    model.apply(version.edit);
-                    epochs.add(epochsAfter(write));
-                    versions.add(version);
-                    write.versions.add(commit.version());
-                }
-            }
-            if (!marked) {
+        while (log.advance((entry, slot) -> take(entry, slot, judge))) {
+            if (!log.isMarked()) {
                 reveal(model.version());
             }
-            nextSlotName = FOLDER + Log.nameOf(++nextSlot);
+        }
+    }
+
+    private void take(Entry entry, long slot, Consumer<Version> judge) {
+        world.scheduler.note("slot " + slot + " holds " + describe(entry));
+        count(entry.getClass().getSimpleName());
+        damage.note(entry, slot);
+        if (entry instanceof Entry.Commit commit) {
+            Write write = writes.get(commit.author().split("\\.", -1)[0]);
+            Version version = new Version(commit.version(), write, commit, actionsOf(commit.change()));
+            judge.accept(version);
+            model.apply(version.edit);
+            epochs.add(epochsAfter(write));
+            versions.add(version);
+            write.versions.add(commit.version());
         }
     }
 

@@ -27,6 +27,7 @@ final class World implements AutoCloseable {
     final FaultyStore store = new FaultyStore();
     final Network network;
     final Truth truth;
+    final Generations generations;
     final Referee referee;
     final Faults faults;
 
@@ -39,6 +40,7 @@ final class World implements AutoCloseable {
         this.scenario = Scenario.draw(random);
         this.network = new Network(this);
         this.truth = new Truth(this);
+        this.generations = new Generations(this);
         this.referee = new Referee(this);
         this.faults = new Faults(this);
         store.setClock(this::trueMillis);
