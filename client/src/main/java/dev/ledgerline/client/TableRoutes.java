@@ -96,7 +96,7 @@ record TableRoutes(
                 throw new LedgerlineException(ErrorCode.INTERNAL, reply.url() + " answered a write without a version.");
             }
             floor.raise(reply, version.asLong());
-            return new CommitResult(version.asLong(), answer.path("skipped").asBoolean());
+            return new CommitResult(version.asLong(), answer.path("skipped").asBoolean(), reply.followsLostReply());
         });
     }
 

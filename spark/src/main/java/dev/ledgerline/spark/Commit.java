@@ -50,7 +50,9 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
                     options.app(),
                     result.version(),
                     table.name());
-            new TableStore(table).discard(written);
+            if (!result.followsLostReply()) {
+                new TableStore(table).discard(written);
+            }
         } else {
             new TableStore(table).withdraw(Handle.notes(written));
         }

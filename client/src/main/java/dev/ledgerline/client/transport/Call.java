@@ -66,6 +66,7 @@ final class Call<T> {
                 throw Refusal.of(reply, replyLost || race.wasHedged());
             }
             transport.noteReply(reply);
+            reply.setFollowsLostReply(replyLost || race.wasHedged());
             return reader.read(reply);
         } catch (IOException | RuntimeException | Error e) {
             reply.close();

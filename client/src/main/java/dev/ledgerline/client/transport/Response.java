@@ -18,6 +18,7 @@ public final class Response implements AutoCloseable {
     private final ClassicHttpResponse head;
     private final InputStream body;
     private boolean drained;
+    private boolean followsLostReply;
 
     Response(Attempt attempt, ClassicHttpResponse head) throws IOException {
         this.attempt = attempt;
@@ -52,6 +53,15 @@ public final class Response implements AutoCloseable {
                     url() + " did not answer as a Ledgerline coordinator does: " + e.getOriginalMessage(),
                     e);
         }
+    }
+
+    /** Whether another attempt at the same request may have arrived. */
+    public boolean followsLostReply() {
+        return followsLostReply;
+    }
+
+    void setFollowsLostReply(boolean followsLostReply) {
+        this.followsLostReply = followsLostReply;
     }
 
     /** The time since its request was sent. */

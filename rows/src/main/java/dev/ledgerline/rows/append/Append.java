@@ -62,7 +62,9 @@ public final class Append {
             CommitResult result = commitOrDiscard(info, stored);
             long version = result.version();
             if (result.skipped()) {
-                stored.discard();
+                if (!result.followsLostReply()) {
+                    stored.discard();
+                }
                 return AppendReport.repeatedAt(version);
             }
             stored.keep();

@@ -2,6 +2,7 @@ package dev.ledgerline.rows.data;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import java.util.List;
@@ -37,10 +38,13 @@ public final class NewFiles {
         notes.withdraw(noteNames);
     }
 
-    /** Deletes the files of a commit that failed, unless the failure leaves open whether it happened. */
+    /**
+     * Deletes the files of a commit that failed, unless it may have happened. After a lost reply even a refusal leaves
+     * that open, since the first attempt's key may have been forgotten. Vacuum then decides by the note.
+     */
     public void discardIfRefused(LedgerlineException failure) {
         try {
-            if (failure.code().status() < 500) {
+            if (failure.code().status() < 500 && !(failure instanceof Refusal refusal && refusal.followsLostReply())) {
                 discard();
             }
         } catch (LedgerlineException e) {

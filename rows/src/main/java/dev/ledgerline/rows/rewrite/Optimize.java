@@ -80,12 +80,14 @@ public final class Optimize {
         }
         NewFiles packed = rewrite(files);
         // A merge that opened during the rewrite would have to start again.
-        if (planned.without(files).size() == files.size() && tryCommit(files, packed)) {
+        if (planned.without(files).size() < files.size()) {
+            packed.discard();
+            contestedFiles += files.size();
+        } else if (tryCommit(files, packed)) {
             packedFiles += files.size();
             newFiles += packed.entries().size();
             packed.keep();
         } else {
-            packed.discard();
             contestedFiles += files.size();
         }
     }
@@ -117,10 +119,10 @@ public final class Optimize {
                     commit);
             return true;
         } catch (LedgerlineException e) {
+            packed.discardIfRefused(e);
             if (e.code() == ErrorCode.CONFLICT) {
                 return false;
             }
-            packed.discardIfRefused(e);
             throw e;
         }
     }
