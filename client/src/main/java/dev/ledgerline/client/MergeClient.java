@@ -1,6 +1,8 @@
 package dev.ledgerline.client;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeInfo;
+import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.client.transport.Request;
 
 /** One merge. Thread-safe, and any process may work on any of its tasks. */
@@ -48,6 +50,13 @@ public final class MergeClient {
     }
 
     public void abandon() {
-        routes.transport().send(routes.write("DELETE", route));
+        try {
+            routes.transport().send(routes.write("DELETE", route));
+        } catch (Refusal refusal) {
+            // The repeat of an abandonment finds no merge.
+            if (refusal.code() != ErrorCode.NOT_FOUND || !refusal.followsLostReply()) {
+                throw refusal;
+            }
+        }
     }
 }

@@ -73,6 +73,17 @@ class RetryTest extends Fakes {
     }
 
     @Test
+    void anAbandonmentWhoseReplyIsLostSucceedsThoughItsRepeatFindsNoMerge() throws IOException {
+        FakeCoordinator fake = answering(null, problem(ErrorCode.NOT_FOUND));
+        MergeClient merge = table(fake).merge("m");
+
+        merge.abandon();
+
+        assertThat(fake.received).hasSize(2);
+        assertThat(failureOf(merge::abandon).code()).isEqualTo(ErrorCode.NOT_FOUND);
+    }
+
+    @Test
     void givingUpOnRefusalsAloneSaysThatNothingWasWritten() throws IOException {
         TableClient table = client(Duration.ofMillis(200), answering(problem(ErrorCode.BUSY)))
                 .table("t")
