@@ -18,7 +18,6 @@ import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Findings;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import java.nio.charset.StandardCharsets;
@@ -71,10 +70,7 @@ public final class MergeDesk {
     }
 
     /** The id for an attempt to open a merge. All attempts with one key and request differ only in their slots. */
-    public static RunId newId(Storage storage, TableState state, MergeRequest request, @Nullable String key) {
-        if (key == null) {
-            return storage.newId(state.slot());
-        }
+    public static RunId newId(TableState state, MergeRequest request, String key) {
         CommitRequest.requireShort("Idempotency-Key", key);
         String meaning = new String(Json.toBytes(List.of(key, request)), StandardCharsets.UTF_8);
         return new RunId(state.slot(), CommitRequest.digestOf(state.id() + meaning), CommitRequest.digestOf(meaning));

@@ -54,13 +54,19 @@ public final class Merges {
     /** A repeat with the same key and request opens nothing, and is answered as {@link #get} of the first would be. */
     public MergeInfo open(MergeRequest request, @Nullable String key) {
         requireValid(request);
+        String identity = key != null ? key : storage.newId(0).toString();
+        // An attempt that was held up can find that the plan of another has been cleaned up. It then looks again.
+        return recovery.around(() -> openOnce(request, identity));
+    }
+
+    private MergeInfo openOnce(MergeRequest request, String key) {
         TableState state = table.current();
-        RunId id = MergeDesk.newId(storage, state, request, key);
-        RunId earlier = recovery.around(() -> new OpeningSearch(storage, id).findIn(table.current()));
+        RunId id = MergeDesk.newId(state, request, key);
+        RunId earlier = new OpeningSearch(storage, id).findIn(state);
         if (earlier != null) {
             return get(earlier.toString());
         }
-        MergePlan plan = new MergeObjects(storage, id).writePlan(recovery.around(() -> plan(request)));
+        MergePlan plan = new MergeObjects(storage, id).writePlan(plan(request));
         int tasks = plan.tasks().size();
         Entry.MergeOpened entry =
                 new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, table.nowMillis());

@@ -79,6 +79,22 @@ class LateCopiesTest {
     }
 
     @Test
+    void anOpeningThatIsHeldUpUntilItsTwinsPlanIsCleanedUpReportsNoDamage() {
+        follower.pauseAt(Kind.CREATE.of(".plan"), () -> {
+            String merge = sequencer.table().merges().open(MERGE, "twin").id();
+            follower.pauseAt(Kind.CREATED.of(".plan"), () -> {
+                sequencer.table().merges().abandon(merge);
+                for (int round = 0; round < 5; round++) {
+                    sequencer.outliveRetention();
+                }
+                assertThat(cluster.objects("runs/")).noneMatch(name -> name.endsWith(".plan"));
+            });
+        });
+
+        assertRefused(ErrorCode.NOT_FOUND, () -> follower.table().merges().open(MERGE, "twin"));
+    }
+
+    @Test
     void theKeyOfAnOpeningSurvivesACheckpointOfTheVersionBeforeIt() {
         sequencer.commit(Edit.add("third", 1));
         Merges merges = sequencer.table().merges();
