@@ -1,0 +1,58 @@
+# Testing late copies
+
+A request can be held up for any time, and arrive after its merge or its table has ended. Release f3ecdf3 got that wrong
+for most kinds of write, while its simulation and its outside check both passed. Neither ever dropped a table, and
+the check's mergers abandoned any merge that they did not expect, which hid those that had opened again.
+
+## Where to draw them
+
+| Option | For | Against |
+| --- | --- | --- |
+| Drop and restore the main table | one model, and large tables are covered | The check traces a version to its request by the sizes of its adds, which a restore repeats. Every rule of both judges would need a table id, and a table that lives for seconds never reaches compaction or cleanup |
+| A second name, with rules of its own | the old rules stay as they are | its tables are tiny, and their last versions may be dropped before anyone has read them |
+
+Both use a second name. In the check, a write's number is its key and its author, so the log says which write made
+each version. An alteration has no author, so its number is in the retention that it sets. The simulation reads the
+slots themselves and misses nothing. It gives three seeds in ten the second name, and late copies of commits, restores and
+alterations go to the main table in all. A hundred seeds went from 2.15 to 2.53 million steps.
+
+## That the rules bite
+
+The same 45 s load with ten faults broke no promise on this release. On f3ecdf3 it broke all the new ones:
+
+| Promise | Broken | Checks |
+| --- | --- | --- |
+| A late copy changes nothing | 314 | 3,311 |
+| A request reaches only the table that it names | 1,026 | 4,904 |
+| An ended merge never opens again | 105 | 262 |
+| A restore is exact | 55 | 91 |
+| Epochs | 223 | 735 |
+
+Some of these have one cause: a restore that reaches the wrong table is also inexact.
+
+In the simulation, each guard was taken out alone, and the seeds were run from 1 until one failed. Any change to the
+product changes what a seed does, so these numbers show only how soon a fault is found.
+
+| Guard taken out | Seed | Broken promise |
+| --- | --- | --- |
+| the keys of creates and drops | 4 | every copy gets the first answer |
+| the id that a request names | 4 | a write reaches only its table |
+| the sequencer's test of that id | 4 | the same |
+| the key of an opening whose merge has ended | 4 | a write takes effect once |
+| the key of an alteration | 1 | a commit appears once |
+| `outcome_unknown` after a forwarded attempt went unanswered | 3 | a refused request writes nothing |
+| `outcome_unknown` for a result that the store did not confirm | 18 | the same |
+| answering with the id of the table that was used | 4 | an answer is in the log |
+
+## What was still wrong
+
+- An abandonment did not carry its table's id to the sequencer. If a drop overtook it, it found no such merge and
+  answered with success, even for a committed merge. Four seeds in a hundred showed it.
+- Two copies of an opening can share a merge's id. One that lost the race for the plan and was then paused found the
+  plan cleaned up, and reported damage. One seed in a hundred showed it. It now looks for its key again.
+- The row commands named their table's id in each write, but took the id from the client's latest reply. After a drop, all six
+  went on with the next table. A test now replaces the table after each reply of each command in turn.
+- A writer whose reply is lost can be paused until its key is forgotten. Its repeat is then skipped for its own epoch, or
+  conflicts with its own removals, and it deleted the files that it had committed. The writer could search the history
+  for its files, but that may have expired too. So after a lost reply it deletes nothing, and vacuum decides by its note a day later.
+- The Java client reported `not_found` for an abandonment whose first reply was lost.
