@@ -18,7 +18,7 @@ import java.util.List;
  * @param uploads large bodies of actions
  * @param heavy slow work that a job waits for: merges, splits, restores and long conditions
  * @param upkeep checkpoints, verification and vacuum on request
- * @param lobby all requests in flight
+ * @param inFlight all requests in flight
  * @param headers the URLs and headers that are long, or have arrived only in part
  * @param bodies bytes that were received and not yet used
  * @param replies bytes that were produced and not yet sent
@@ -34,7 +34,7 @@ public record Admission(
         Lane uploads,
         Lane heavy,
         Lane upkeep,
-        Lobby lobby,
+        InFlightLimit inFlight,
         BufferBudget headers,
         BufferBudget bodies,
         BufferBudget replies,
@@ -63,7 +63,7 @@ public record Admission(
                 new Lane("uploads", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
                 new Lane("heavy", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
                 new Lane("upkeep", 2, 16, LONG_WAIT),
-                new Lobby((int) Math.min(65_536, Math.max(1024, heapBytes / HEAP_BYTES_PER_REQUEST))),
+                new InFlightLimit((int) Math.min(65_536, Math.max(1024, heapBytes / HEAP_BYTES_PER_REQUEST))),
                 new BufferBudget(Math.max(3 << 20, heapBytes / 40)),
                 new BufferBudget(Math.max(6 << 20, heapBytes / 16)),
                 new BufferBudget(Math.max(4 << 20, heapBytes / 20)),

@@ -33,16 +33,16 @@ public final class BufferBudget {
     }
 
     /** An empty account. */
-    public Account open(Holder holder) {
+    public Account open(Evictable holder) {
         return new Account(holder);
     }
 
     /** One request's bytes. It may be charged again after it was closed. */
     public final class Account implements AutoCloseable {
-        private final Holder holder;
+        private final Evictable holder;
         private long bytes;
 
-        private Account(Holder holder) {
+        private Account(Evictable holder) {
             this.holder = holder;
         }
 
@@ -56,7 +56,7 @@ public final class BufferBudget {
                         add(more);
                         return true;
                     }
-                    stalled = Stalls.worst(accounts, account -> account.holder);
+                    stalled = SlowClientPolicy.worst(accounts, account -> account.holder);
                     if (stalled == null || stalled == this) {
                         return false;
                     }

@@ -3,7 +3,7 @@ package dev.ledgerline.server.admission;
 import dev.ledgerline.api.LedgerlineException;
 
 /** A request, as far as admission is concerned. */
-public interface Caller extends Holder {
+public interface Caller extends Evictable {
     /** The table that the request is about, or "". */
     String table();
 

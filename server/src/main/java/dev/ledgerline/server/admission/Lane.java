@@ -110,7 +110,9 @@ public final class Lane {
             holders = wanted == 0 ? Set.of() : new HashSet<>(taken);
         }
         overdue.forEach(waiter -> refuse(waiter, "this request waited " + maxWait.toSeconds() + " s"));
-        for (Place stalled; wanted > 0 && (stalled = Stalls.worst(holders, place -> place.caller)) != null; wanted--) {
+        for (Place stalled;
+                wanted > 0 && (stalled = SlowClientPolicy.worst(holders, place -> place.caller)) != null;
+                wanted--) {
             holders.remove(stalled);
             stalled.wasCutOff = true;
             stalled.caller.cutOff();

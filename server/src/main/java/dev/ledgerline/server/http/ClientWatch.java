@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * open, so nothing else would. Thread-safe, and never blocks.
  */
 final class ClientWatch {
-    /** A full lobby asks after every waiter for each newcomer, and a look is a system call. */
+    /** A full in-flight limit asks after every waiter for each newcomer, and a look is a system call. */
     private static final Duration LOOKS_APART = Duration.ofMillis(150);
 
     private final EndPoint endPoint;

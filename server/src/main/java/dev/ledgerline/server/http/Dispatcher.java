@@ -90,7 +90,7 @@ final class Dispatcher extends Handler.Abstract {
             throw stopping();
         }
         exchange.bind(match);
-        Runnable leave = traffic.admission().lobby().enter(match.route().name(), exchange);
+        Runnable leave = traffic.admission().inFlight().enter(match.route().name(), exchange);
         exchange.own(leave::run);
         match.route().action().accept(exchange);
     }

@@ -1,7 +1,7 @@
 package dev.ledgerline.server.http;
 
 import dev.ledgerline.server.admission.BufferBudget;
-import dev.ledgerline.server.admission.Holder;
+import dev.ledgerline.server.admission.Evictable;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpStatus;
@@ -19,7 +19,7 @@ import org.eclipse.jetty.util.Callback;
  * request, but thousands of connections that each stop just short of that limit would fill the heap before any handler
  * saw them. Its public API has no hook for that, so this extends its connection.
  */
-final class MeteredConnection extends HttpConnection implements Holder {
+final class MeteredConnection extends HttpConnection implements Evictable {
     /** Each field is three objects, however short it is. */
     static final int MAX_FIELDS = 100;
 

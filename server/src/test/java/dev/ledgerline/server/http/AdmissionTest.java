@@ -27,7 +27,7 @@ class AdmissionTest {
     void allRequestsInFlightFitInWhatIsKeptFromTheCore(long heapMebibytes) {
         long heapBytes = heapMebibytes << 20;
 
-        assertThat(Admission.forHeap(heapBytes).lobby().capacity() * REQUEST_BYTES)
+        assertThat(Admission.forHeap(heapBytes).inFlight().capacity() * REQUEST_BYTES)
                 .isLessThanOrEqualTo(Admission.reservedBytes(heapBytes));
     }
 }

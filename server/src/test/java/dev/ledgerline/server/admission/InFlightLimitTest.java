@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LobbyTest {
-    private final Lobby lobby = new Lobby(100);
+class InFlightLimitTest {
+    private final InFlightLimit inFlight = new InFlightLimit(100);
 
-    private static final class Request implements Holder {
+    private static final class Request implements Evictable {
         long stalledNanos;
         boolean wasCutOff;
 
@@ -29,8 +29,8 @@ class LobbyTest {
     private List<Runnable> flood(String route) {
         List<Runnable> admitted = new ArrayList<>();
         assertThatThrownBy(() -> {
-                    for (int i = 0; i <= lobby.capacity(); i++) {
-                        admitted.add(lobby.enter(route, new Request()));
+                    for (int i = 0; i <= inFlight.capacity(); i++) {
+                        admitted.add(inFlight.enter(route, new Request()));
                     }
                 })
                 .isInstanceOf(LedgerlineException.class);
@@ -44,7 +44,7 @@ class LobbyTest {
 
         assertThat(commits).hasSize(75);
         assertThat(plans).hasSize(19);
-        lobby.enter("health", new Request()).run();
+        inFlight.enter("health", new Request()).run();
 
         commits.forEach(Runnable::run);
         plans.forEach(Runnable::run);
@@ -54,9 +54,9 @@ class LobbyTest {
     @Test
     void aStalledClientMakesWayOnce() {
         Request stalled = new Request();
-        Runnable leave = lobby.enter("commit", stalled);
+        Runnable leave = inFlight.enter("commit", stalled);
         flood("commit");
-        stalled.stalledNanos = 2 * Stalls.GRACE.toNanos();
+        stalled.stalledNanos = 2 * SlowClientPolicy.GRACE.toNanos();
 
         assertThat(flood("commit")).hasSize(1);
         assertThat(stalled.wasCutOff).isTrue();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * kilobytes that are too small to charge one by one. A route may hold a multiple of what is still free, so a flood on
  * some routes always leaves room on the others. Thread-safe.
  */
-public final class Lobby {
+public final class InFlightLimit {
     /** One route alone gets three quarters, which is more than a lane's queue, so that fairness is the lane's job. */
     private static final int HELD_PER_FREE = 3;
 
@@ -21,11 +21,11 @@ public final class Lobby {
     private static final Duration SEARCHES_APART = Duration.ofMillis(50);
 
     private final int capacity;
-    private final Map<String, Set<Holder>> byRoute = new HashMap<>();
+    private final Map<String, Set<Evictable>> byRoute = new HashMap<>();
     private final Map<String, Long> searchedInVainNanos = new HashMap<>();
     private int size;
 
-    Lobby(int capacity) {
+    InFlightLimit(int capacity) {
         this.capacity = capacity;
     }
 
@@ -34,10 +34,10 @@ public final class Lobby {
     }
 
     /** Lets a request in until the result is run, if need be instead of one whose client has stalled. */
-    public Runnable enter(String route, Holder request) {
-        Holder stalled = null;
+    public Runnable enter(String route, Evictable request) {
+        Evictable stalled = null;
         synchronized (this) {
-            Set<Holder> present = byRoute.computeIfAbsent(route, unused -> new HashSet<>());
+            Set<Evictable> present = byRoute.computeIfAbsent(route, unused -> new HashSet<>());
             if (present.size() >= HELD_PER_FREE * (capacity - size)) {
                 stalled = findStalled(route, present);
                 if (stalled == null) {
@@ -57,21 +57,21 @@ public final class Lobby {
     }
 
     /** Asking thousands for every newcomer would keep all other requests waiting for the lock. */
-    private @Nullable Holder findStalled(String route, Set<Holder> present) {
+    private @Nullable Evictable findStalled(String route, Set<Evictable> present) {
         Long searchedNanos = searchedInVainNanos.get(route);
         if (present.size() > CROWD
                 && searchedNanos != null
                 && System.nanoTime() - searchedNanos < SEARCHES_APART.toNanos()) {
             return null;
         }
-        Holder stalled = Stalls.worst(present, holder -> holder);
+        Evictable stalled = SlowClientPolicy.worst(present, holder -> holder);
         if (stalled == null) {
             searchedInVainNanos.put(route, System.nanoTime());
         }
         return stalled;
     }
 
-    private synchronized void leave(String route, Holder request) {
+    private synchronized void leave(String route, Evictable request) {
         size -= byRoute.getOrDefault(route, new HashSet<>()).remove(request) ? 1 : 0;
     }
 }
