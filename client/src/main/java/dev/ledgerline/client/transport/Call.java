@@ -40,7 +40,7 @@ final class Call<T> {
 
     T run() {
         while (true) {
-            if (Thread.currentThread().isInterrupted() || transport.isClosed()) {
+            if (isCancelled()) {
                 throw giveUp(transport.isClosed() ? "The client is closed." : "The caller was interrupted.");
             }
             Race race = transport.race(endpoints.next(tried), request);
@@ -54,7 +54,7 @@ final class Call<T> {
             } catch (IOException e) {
                 noteBreak(race, e);
             }
-            awaitNextAttempt();
+            awaitNextAttempt(race.hedging());
         }
     }
 
@@ -82,7 +82,9 @@ final class Call<T> {
 
     private void noteRefusal(Race race, Refusal refusal) {
         switch (refusal.code()) {
-            case BUSY -> {}
+            // For as long as those who were refused with this one may take to come back.
+            case BUSY ->
+                race.first().endpoint().refusedAsBusy(Duration.ofMillis(retryAfterMillis + LONGEST_PAUSE_MILLIS));
             case OUTCOME_UNKNOWN -> replyLost = true;
             // This coordinator wrote nothing, but it did not get far enough to recognise a repeat.
             case SPILL_CAP_EXCEEDED, UNAUTHORIZED, FORBIDDEN -> throw unlessInDoubt(refusal);
@@ -123,24 +125,37 @@ final class Call<T> {
         }
     }
 
-    private void awaitNextAttempt() {
+    private void awaitNextAttempt(Hedging budget) {
         if (failures++ == 0) {
             firstFailureNanos = System.nanoTime();
         }
         Duration patience = transport.patience();
-        boolean roundIsOver = endpoints.alternativeTo(tried) == null;
-        if (!roundIsOver) {
+        Endpoint untried = endpoints.alternativeTo(tried);
+        if (untried != null && mayRepeatAt(untried, budget)) {
             return;
         }
-        long leftMillis =
-                patience.minusNanos(System.nanoTime() - firstFailureNanos).toMillis();
-        if (leftMillis <= 0) {
+        if (leftMillis(patience) <= 0) {
             throw giveUp("No coordinator served the request within " + patience.toSeconds() + " s. " + lastFailure);
         }
-        pause(Math.min(leftMillis, nextPauseMillis()));
-        if (tried.size() == endpoints.all().size() || endpoints.alternativeTo(Set.of()) != null) {
-            tried.clear();
-        }
+        do {
+            pause(Math.max(0, Math.min(leftMillis(patience), nextPauseMillis())));
+            if (tried.size() == endpoints.all().size() || endpoints.alternativeTo(Set.of()) != null) {
+                tried.clear();
+            }
+        } while (leftMillis(patience) > 0 && !isCancelled() && !mayRepeatAt(endpoints.choose(tried), budget));
+    }
+
+    /** An overloaded coordinator takes a repeat for a new request, so unlimited repeats would keep it overloaded. */
+    private static boolean mayRepeatAt(Endpoint endpoint, Hedging budget) {
+        return !endpoint.isOverloaded() || budget.trySpend();
+    }
+
+    private long leftMillis(Duration patience) {
+        return patience.minusNanos(System.nanoTime() - firstFailureNanos).toMillis();
+    }
+
+    private boolean isCancelled() {
+        return Thread.currentThread().isInterrupted() || transport.isClosed();
     }
 
     /** Random, so that thousands of callers that failed together do not return together. */

@@ -28,6 +28,7 @@ final class Endpoint {
     private volatile long lastUsedNanos;
     private volatile Sequencing sequencing = Sequencing.NONE;
     private volatile long avoidedUntilNanos;
+    private volatile long busyUntilNanos;
     private volatile Standing standing = Standing.TRUSTED;
     private volatile boolean closed;
 
@@ -37,6 +38,7 @@ final class Endpoint {
         this.clock = clock;
         lastHeardNanos = clock.getAsLong();
         lastUsedNanos = lastHeardNanos - LATELY_NANOS;
+        busyUntilNanos = lastHeardNanos;
     }
 
     String url() {
@@ -110,6 +112,15 @@ final class Endpoint {
     void heard(Sequencing load) {
         sequencing = load;
         lastHeardNanos = clock.getAsLong();
+    }
+
+    void refusedAsBusy(Duration believedFor) {
+        busyUntilNanos = clock.getAsLong() + believedFor.toNanos();
+    }
+
+    /** Whether it has lately refused a request, and still has others of this client's. More could only add to that. */
+    boolean isOverloaded() {
+        return clock.getAsLong() - busyUntilNanos < 0 && hasCallers();
     }
 
     Sequencing sequencing() {

@@ -4,7 +4,8 @@ import java.time.Duration;
 
 /**
  * When a request of one sort has waited long enough for a copy to be sent elsewhere. The wait follows recent latency,
- * and copies are paid for by requests, so a cluster that is slow everywhere gets few. Thread-safe.
+ * and copies are paid for by requests, so a cluster that is slow everywhere gets few. So are repeats at an
+ * overloaded coordinator. Thread-safe.
  */
 final class Hedging {
     private static final int TIMES_USUAL = 3;
@@ -44,8 +45,13 @@ final class Hedging {
 
     /** Whether a request that has waited so long, and at least the delay, may be hedged now. If so, pays for it. */
     synchronized boolean tryPay(long waitedNanos) {
+        return trySpend() || waitedNanos > TIMES_OVERDUE * delayNanos();
+    }
+
+    /** Pays for one copy or repeat, if the budget allows it. */
+    synchronized boolean trySpend() {
         if (credit < REQUESTS_PER_HEDGE) {
-            return waitedNanos > TIMES_OVERDUE * delayNanos();
+            return false;
         }
         credit -= REQUESTS_PER_HEDGE;
         return true;

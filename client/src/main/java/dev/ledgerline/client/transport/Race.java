@@ -107,7 +107,9 @@ final class Race {
         }
         hedgeReply = reply;
         long now = System.nanoTime();
-        if (now - attempt.startedNanos() < attempt.startedNanos() - first.startedNanos()) {
+        // An overloaded coordinator answers its newest requests quickly too, but has no room.
+        if (now - attempt.startedNanos() < attempt.startedNanos() - first.startedNanos()
+                && !attempt.endpoint().isOverloaded()) {
             hedging.refund();
         }
         // In proportion, so that a pause for garbage collection costs a coordinator little of its share.

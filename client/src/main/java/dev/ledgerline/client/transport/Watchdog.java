@@ -155,10 +155,18 @@ final class Watchdog implements AutoCloseable {
         if (other == null) {
             return;
         }
-        boolean isKnownToHelp = first.endpoint().standing() != Standing.TRUSTED && other.standing() == Standing.TRUSTED;
-        if ((isKnownToHelp || race.hedging().tryPay(System.nanoTime() - first.startedNanos())) && hedges.tryAcquire()) {
+        if (mayHedge(race, other) && hedges.tryAcquire()) {
             help(race.hedgeAt(other), hedges::release);
         }
+    }
+
+    private static boolean mayHedge(Race race, Endpoint other) {
+        if (other.isOverloaded()) {
+            return race.hedging().trySpend();
+        }
+        Attempt first = race.first();
+        boolean isKnownToHelp = first.endpoint().standing() != Standing.TRUSTED && other.standing() == Standing.TRUSTED;
+        return isKnownToHelp || race.hedging().tryPay(System.nanoTime() - first.startedNanos());
     }
 
     private void probe(Endpoint endpoint, Request request) {
