@@ -44,6 +44,9 @@ public record Admission(
     private static final Duration SHORT_WAIT = Duration.ofSeconds(10);
     private static final Duration LONG_WAIT = Duration.ofSeconds(60);
 
+    /** Refusing costs less than a closed connection, and leaves no backlog for after the overload. */
+    private static final Duration WAIT_IN_OVERLOAD = Duration.ofSeconds(1);
+
     /** An idle connection takes about an eighth of this. */
     private static final long HEAP_BYTES_PER_CONNECTION = 28 << 10;
 
@@ -54,9 +57,11 @@ public record Admission(
         int writers = scaled(heapBytes, 5, 16, 256);
         int waiters = scaled(heapBytes, 0.2, 512, 8192);
         return new Admission(
-                new Lane("reads", scaled(heapBytes, 16, 8, 64), waiters, SHORT_WAIT).limitingKinds(),
+                new Lane("reads", scaled(heapBytes, 16, 8, 64), waiters, SHORT_WAIT)
+                        .limitingKinds()
+                        .sheddingAfter(WAIT_IN_OVERLOAD),
                 new Lane("tasks", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
-                new Lane("commits", writers, waiters, SHORT_WAIT),
+                new Lane("commits", writers, waiters, SHORT_WAIT).sheddingAfter(WAIT_IN_OVERLOAD),
                 new Lane("peers", scaled(heapBytes, 3, 16, 512), waiters, SHORT_WAIT),
                 new Lane("followers", scaled(heapBytes, 20, 4, 64), waiters, SHORT_WAIT),
                 new Lane("streams", scaled(heapBytes, 40, 3, 32), waiters, LONG_WAIT),

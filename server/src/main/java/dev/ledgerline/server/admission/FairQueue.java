@@ -43,11 +43,11 @@ final class FairQueue<T> {
         return null;
     }
 
-    /** Takes out the newest item of the client that has the most, in the table that has the most. */
-    T removeGreediest() {
+    /** Takes out the oldest or the newest item of the client that has the most, in the table that has the most. */
+    T removeGreediest(boolean newest) {
         TableQueue<T> queue = Collections.max(tables.values(), Comparator.comparingInt(table -> table.size));
         ArrayDeque<T> items = Collections.max(queue.clients.values(), Comparator.comparingInt(ArrayDeque::size));
-        T item = items.removeLast();
+        T item = newest ? items.removeLast() : items.removeFirst();
         queue.size--;
         size--;
         if (items.isEmpty()) {

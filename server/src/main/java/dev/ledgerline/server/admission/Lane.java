@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A fair queue is no help once slow requests hold every place. So what a table or a kind of request may hold is a
  * multiple of what is still free: however many of them turn slow, they crowd each other and leave room for the rest.
+ *
+ * <p>Each client's requests are served in order, unless the lane is {@linkplain OverloadDetector overloaded}. Then its
+ * oldest would be given up while they ran, so the newest go first, and the oldest are refused early.
  */
 public final class Lane {
     /** One table alone gets seven eighths of the places. */
@@ -27,27 +31,45 @@ public final class Lane {
     private final boolean limitsKinds;
     private final int maxWaiting;
     private final Duration maxWait;
+    private final Duration maxWaitInOverload;
+    private final LongSupplier nanoClock;
 
     private final FairQueue<Waiter> waiting = new FairQueue<>();
+    private final OverloadDetector overload;
     private final Set<Place> taken = new HashSet<>();
     private final Map<String, Integer> takenByTable = new HashMap<>();
     private final Map<Kind, Integer> takenByKind = new HashMap<>();
 
     Lane(String name, int places, int maxWaiting, Duration maxWait) {
-        this(name, places, maxWaiting, maxWait, false);
+        this(name, places, maxWaiting, maxWait, maxWait, false, System::nanoTime);
     }
 
-    private Lane(String name, int places, int maxWaiting, Duration maxWait, boolean limitsKinds) {
+    Lane(
+            String name,
+            int places,
+            int maxWaiting,
+            Duration maxWait,
+            Duration maxWaitInOverload,
+            boolean limitsKinds,
+            LongSupplier nanoClock) {
         this.name = name;
         this.places = places;
         this.limitsKinds = limitsKinds;
         this.maxWaiting = maxWaiting;
         this.maxWait = maxWait;
+        this.maxWaitInOverload = maxWaitInOverload;
+        this.nanoClock = nanoClock;
+        this.overload = new OverloadDetector(nanoClock.getAsLong());
     }
 
     /** A lane like this, in which one kind of request alone gets half of the places. */
     Lane limitingKinds() {
-        return new Lane(name, places, maxWaiting, maxWait, true);
+        return new Lane(name, places, maxWaiting, maxWait, maxWaitInOverload, true, nanoClock);
+    }
+
+    /** A lane like this, which refuses sooner while it is overloaded. */
+    Lane sheddingAfter(Duration wait) {
+        return new Lane(name, places, maxWaiting, maxWait, wait, limitsKinds, nanoClock);
     }
 
     public String name() {
@@ -64,6 +86,15 @@ public final class Lane {
 
     public synchronized int waiting() {
         return waiting.size();
+    }
+
+    public synchronized boolean isOverloaded() {
+        return overload.isOverloaded();
+    }
+
+    /** Notes that a request got its place only after its client had given up. */
+    public synchronized void noteAbandoned() {
+        noteLost(1);
     }
 
     /** Whether work that can put off entering should. */
@@ -87,8 +118,11 @@ public final class Lane {
                 waiting.add(
                         caller.table(),
                         caller.client() + " " + caller.kind(),
-                        new Waiter(caller, admitted, System.nanoTime()));
-                shed = waiting.size() > maxWaiting ? waiting.removeGreediest() : null;
+                        new Waiter(caller, admitted, nanoClock.getAsLong()));
+                if (waiting.size() > maxWaiting) {
+                    shed = waiting.removeGreediest(!overload.isOverloaded());
+                    noteLost(1);
+                }
             }
         }
         if (place != null) {
@@ -100,22 +134,37 @@ public final class Lane {
 
     /** Refuses who has waited too long, and frees the places of stalled clients for those who still wait. */
     void enforceDeadlines() {
-        long now = System.nanoTime();
+        long now = nanoClock.getAsLong();
+        Duration limit;
         List<Waiter> overdue;
         Set<Place> holders;
         int wanted;
         synchronized (this) {
-            overdue = waiting.removeOverdue(waiter -> now - waiter.sinceNanos > maxWait.toNanos());
+            overload.review(now);
+            limit = overload.isOverloaded() ? maxWaitInOverload : maxWait;
+            overdue = waiting.removeOverdue(waiter -> now - waiter.sinceNanos > limit.toNanos());
+            noteLost(overdue.size());
             wanted = waiting.size();
             holders = wanted == 0 ? Set.of() : new HashSet<>(taken);
         }
-        overdue.forEach(waiter -> refuse(waiter, "this request waited " + maxWait.toSeconds() + " s"));
+        overdue.forEach(waiter -> refuse(waiter, "this request waited " + limit.toSeconds() + " s"));
         for (Place stalled;
                 wanted > 0 && (stalled = SlowClientPolicy.worst(holders, place -> place.caller)) != null;
                 wanted--) {
             holders.remove(stalled);
             stalled.wasCutOff = true;
             stalled.caller.cutOff();
+        }
+    }
+
+    private void noteLost(int count) {
+        overload.noteLost(count, nanoClock.getAsLong());
+        endOverloadIfEmpty();
+    }
+
+    private void endOverloadIfEmpty() {
+        if (waiting.size() == 0) {
+            overload.noteEmptyQueue();
         }
     }
 
@@ -148,13 +197,16 @@ public final class Lane {
             takenByKind.computeIfPresent(place.kind, (kind, count) -> count == 1 ? null : count - 1);
             while (taken.size() < places) {
                 // Stalled clients come in crowds, and each would cost all behind it the grace period again.
-                Waiter next = waiting.poll(waiter -> hasRoomFor(waiter.caller), place.wasCutOff);
+                boolean newest = place.wasCutOff || overload.isOverloaded();
+                Waiter next = waiting.poll(waiter -> hasRoomFor(waiter.caller), newest);
                 if (next == null) {
                     break;
                 }
                 Place granted = take(next.caller);
+                overload.noteAdmitted();
                 admissions.add(() -> next.admitted.accept(granted));
             }
+            endOverloadIfEmpty();
         }
         admissions.forEach(Runnable::run);
     }

@@ -61,8 +61,11 @@ final class ClientWatch {
         return end;
     }
 
-    /** A client that has sent its next request already loses that one's start, so it is told to connect again. */
-    private boolean readsEnd() {
+    /**
+     * Looks once. The request's body must have been read, since a look takes bytes. A client that has sent its next
+     * request already loses that one's start, so it is told to connect again.
+     */
+    synchronized boolean readsEnd() {
         try {
             int count = endPoint.fill(BufferUtil.allocate(64));
             if (count > 0) {

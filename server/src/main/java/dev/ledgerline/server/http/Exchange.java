@@ -162,11 +162,7 @@ public final class Exchange implements Caller {
 
     /** Like {@link #runIn}, but keeps the place for the steps that follow. */
     public void moveTo(Lane lane, Runnable step) {
-        trace.idleIn(Phase.QUEUE);
-        lane.enter(this, place -> {
-            own(place);
-            resume(step);
-        });
+        steps.moveTo(lane, step);
     }
 
     /** Its value holds on to a table, which a request that waits must not. */

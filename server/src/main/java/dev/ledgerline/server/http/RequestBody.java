@@ -74,6 +74,11 @@ public final class RequestBody {
         return complete;
     }
 
+    /** Whether the connection may still hold some of it. */
+    boolean isOutstanding() {
+        return !complete && (announcedBytes() > 0 || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING));
+    }
+
     /** Empties the buffer for the next {@link #fill}. */
     public void clear() {
         length = 0;

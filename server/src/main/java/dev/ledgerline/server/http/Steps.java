@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.eclipse.jetty.io.EndPoint;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +25,20 @@ public final class Steps {
     /** Past this, a read that has found no memory is refused. */
     private static final Duration LONGEST_CROWDING = Duration.ofSeconds(40);
 
+    /** Says how long after the request's arrival it may still be started. */
+    static final String TIMEOUT_HEADER = "Ledgerline-Timeout-Ms";
+
+    /** Until then nobody looks, so a client that only stops sending after its request is served like any other. */
+    static final Duration UNWATCHED_WAIT = Duration.ofMillis(500);
+
     private final Exchange exchange;
     private final long startNanos = System.nanoTime();
     final ClientWatch client;
     private final Queue<Runnable> releases = new ConcurrentLinkedQueue<>();
     private boolean onlyReads;
+    private long timeoutMillis = Long.MAX_VALUE;
+    private @Nullable Long firstQueuedNanos;
+    private boolean keptWaiting;
     private volatile Lane.@Nullable Place stream;
 
     Steps(Exchange exchange, EndPoint endPoint) {
@@ -38,6 +48,14 @@ public final class Steps {
 
     void bind(Route route) {
         onlyReads = Role.READ.includes(route.role());
+        String timeout = exchange.header(TIMEOUT_HEADER);
+        if (timeout != null) {
+            if (!timeout.matches("[1-9][0-9]{0,17}")) {
+                throw LedgerlineException.badRequest(TIMEOUT_HEADER
+                        + " takes a positive number of milliseconds, such as 2000, not '" + timeout + "'.");
+            }
+            timeoutMillis = Long.parseLong(timeout);
+        }
     }
 
     boolean onlyReads() {
@@ -45,22 +63,60 @@ public final class Steps {
     }
 
     void runIn(Lane lane, Runnable step) {
-        exchange.trace().idleIn(Phase.QUEUE);
-        lane.enter(
-                exchange,
+        enqueue(
+                lane,
                 place -> exchange.resume(() -> attempt(lane, step, () -> {
                     try (place) {
+                        dropIfAbandoned(lane);
                         step.run();
                     }
                 })));
     }
 
-    private void runAsStream(Lane lane, Runnable step) {
-        exchange.trace().idleIn(Phase.QUEUE);
-        exchange.admission().streams().enter(exchange, place -> {
-            stream = place;
-            exchange.resume(() -> attempt(lane, step, step));
+    void moveTo(Lane lane, Runnable step) {
+        enqueue(lane, place -> {
+            exchange.own(place);
+            exchange.resume(() -> {
+                dropIfAbandoned(lane);
+                step.run();
+            });
         });
+    }
+
+    private void runAsStream(Lane lane, Runnable step) {
+        Lane streams = exchange.admission().streams();
+        enqueue(streams, place -> {
+            stream = place;
+            exchange.resume(() -> {
+                dropIfAbandoned(streams);
+                attempt(lane, step, step);
+            });
+        });
+    }
+
+    private void enqueue(Lane lane, Consumer<Lane.Place> admitted) {
+        exchange.trace().idleIn(Phase.QUEUE);
+        long sinceNanos = firstQueuedNanos == null ? System.nanoTime() : firstQueuedNanos;
+        firstQueuedNanos = sinceNanos;
+        lane.enter(exchange, place -> {
+            keptWaiting = System.nanoTime() - sinceNanos > UNWATCHED_WAIT.toNanos();
+            admitted.accept(place);
+        });
+    }
+
+    /** Throws if nobody waits for the answer. Only for a request that has a place in {@code lane} and has written nothing. */
+    public void dropIfAbandoned(Lane lane) {
+        String cause = null;
+        if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= timeoutMillis) {
+            cause = "its " + TIMEOUT_HEADER + " had passed";
+        } else if (keptWaiting && !exchange.body().isOutstanding() && client.readsEnd()) {
+            cause = "the client had closed its side of the connection";
+        }
+        if (cause != null) {
+            lane.noteAbandoned();
+            throw LedgerlineException.busy("By this request's turn in the '" + lane.name() + "' lane, " + cause
+                    + ". Nothing was written. Try again, or use another coordinator.");
+        }
     }
 
     private void attempt(Lane lane, Runnable step, Runnable placed) {

@@ -80,6 +80,10 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
                         only(vitals.connections().getAsInt())),
                 gauge("lane_places", "Requests that may run at once.", lanes.each(Lane::places)),
                 gauge("lane_running", "Requests that hold a place.", lanes.each(Lane::running)),
+                gauge(
+                        "lane_overloaded",
+                        "1 while the newest requests go first.",
+                        lanes.each(lane -> lane.isOverloaded() ? 1 : 0)),
                 gauge("lane_waiting", "Requests that wait for one.", lanes.each(Lane::waiting)));
     }
 

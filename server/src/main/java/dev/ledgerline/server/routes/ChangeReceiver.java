@@ -72,8 +72,13 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
         } else if (announced > EARNEST_BYTES) {
             queue(exchange, small, large);
         } else {
+            // A closed connection shows only behind the body.
+            Runnable unlessAbandoned = () -> {
+                exchange.steps().dropIfAbandoned(lanes.commits());
+                small.run();
+            };
             // If it has not all arrived by its turn, it gives the place back rather than wait in it.
-            exchange.runIn(lanes.commits(), () -> body.take(wanted, small, again));
+            exchange.runIn(lanes.commits(), () -> body.take(wanted, unlessAbandoned, again));
         }
     }
 
@@ -96,7 +101,12 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
         } else {
             cores.yieldToUrgent();
             body.clear();
-            body.fill(SLICE_BYTES, () -> exchange.resume(() -> feed(exchange, builder, then)));
+            body.fill(
+                    SLICE_BYTES,
+                    () -> exchange.resume(() -> {
+                        exchange.steps().dropIfAbandoned(lanes.uploads());
+                        feed(exchange, builder, then);
+                    }));
         }
     }
 }

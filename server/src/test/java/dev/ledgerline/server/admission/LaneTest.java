@@ -18,6 +18,7 @@ class LaneTest {
     private final List<String> refused = new ArrayList<>();
     private final List<String> cutOff = new ArrayList<>();
     private final Deque<Lane.Place> places = new ArrayDeque<>();
+    private long nowNanos;
 
     @Test
     void tablesTakeTurnsAndSoDoTheirClients() {
@@ -72,6 +73,67 @@ class LaneTest {
     }
 
     @Test
+    void aLongQueueOfPatientClientsIsServedInOrderAndWhole() {
+        Lane lane = shedding(100);
+        enter(lane, "a x 0", "a x 1", "a x 2");
+        pass(lane, Duration.ofSeconds(5));
+        enter(lane, "a x 3");
+        abandon(lane, OverloadDetector.LOSSES_TO_BEGIN - 1);
+        pass(lane, Duration.ofSeconds(4));
+        abandon(lane, OverloadDetector.LOSSES_TO_BEGIN - 1);
+        leaveAll();
+
+        assertThat(refused).isEmpty();
+        assertThat(admitted).containsExactly("a x 0", "a x 1", "a x 2", "a x 3");
+    }
+
+    @Test
+    void onceClientsGiveUpTheNewestGoFirstAndTheOldestAreRefusedButTurnsStayFair() {
+        Lane lane = shedding(100);
+        enter(lane, "a greedy 0", "a greedy 1", "a greedy 2");
+        pass(lane, Duration.ofMillis(1_100));
+        enter(lane, "a greedy 3", "a modest 0", "b other 0", "a greedy 4", "a greedy 5");
+        abandon(lane, OverloadDetector.LOSSES_TO_BEGIN);
+        lane.enforceDeadlines();
+        leaveAll();
+
+        assertThat(refused).containsExactly("a greedy 1", "a greedy 2");
+        assertThat(admitted)
+                .containsExactly("a greedy 0", "a greedy 5", "b other 0", "a modest 0", "a greedy 4", "a greedy 3");
+    }
+
+    @Test
+    void aQueueThatKeepsOverflowingDropsItsOldestUntilItHasEmptied() {
+        Lane lane = shedding(2);
+        enter(lane, "a x 0", "a x 1", "a x 2", "a x 3", "a x 4", "a x 5", "a x 6");
+        leaveAll();
+        enter(lane, "a x 7", "a x 8", "a x 9");
+        leaveAll();
+
+        assertThat(refused).containsExactly("a x 3", "a x 4", "a x 5", "a x 1");
+        assertThat(admitted).containsExactly("a x 0", "a x 6", "a x 2", "a x 7", "a x 8", "a x 9");
+    }
+
+    @Test
+    void aQueueThatNeverEmptiesIsServedInOrderAgainOnceFewAreLost() {
+        Lane lane = shedding(100);
+        enter(lane, "a x first", "a x starving");
+        abandon(lane, OverloadDetector.LOSSES_TO_BEGIN);
+        for (int i = 0; i < 10; i++) {
+            enter(lane, "a x " + i);
+            places.remove().close();
+        }
+        nowNanos += OverloadDetector.WINDOW.toNanos();
+        enter(lane, "a x last");
+        lane.enforceDeadlines();
+
+        assertThat(lane.isOverloaded()).isFalse();
+        assertThat(refused).isEmpty();
+        leaveAll();
+        assertThat(admitted).endsWith("a x 9", "a x starving", "a x last");
+    }
+
+    @Test
     void theLongestStalledClientIsCutOffOnlyWhenAnotherWaits() {
         Lane lane = new Lane("test", 3, 100, FOR_EVER);
         lane.enter(new Fake("a brief 0", Duration.ofSeconds(1)), places::add);
@@ -110,6 +172,21 @@ class LaneTest {
                 .isFalse();
         assertThat(budget.open(new Fake("a small 0", Duration.ZERO)).tryCharge(30 << 10))
                 .isTrue();
+    }
+
+    private Lane shedding(int maxWaiting) {
+        return new Lane("test", 1, maxWaiting, Duration.ofSeconds(10), Duration.ofSeconds(1), false, () -> nowNanos);
+    }
+
+    private void pass(Lane lane, Duration time) {
+        nowNanos += time.toNanos();
+        lane.enforceDeadlines();
+    }
+
+    private static void abandon(Lane lane, int requests) {
+        for (int i = 0; i < requests; i++) {
+            lane.noteAbandoned();
+        }
     }
 
     /** Each request is a table, a client and a number. */

@@ -32,6 +32,7 @@ class HttpListenerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, admission, new RequestMetrics());
     private final CompletableFuture<Void> released = new CompletableFuture<>();
     private final AtomicInteger openSources = new AtomicInteger();
+    private final AtomicInteger started = new AtomicInteger();
     private final AtomicInteger postponed = new AtomicInteger();
     private final List<Wire> wires = new ArrayList<>();
 
@@ -78,6 +79,33 @@ class HttpListenerTest {
         Reply refused = get("/hang/" + upkeep + "/t").reply();
         assertThat(refused.problem(503, "busy")).contains("Nothing was written");
         assertThat(refused.headers()).containsEntry("retry-after", "1");
+    }
+
+    @Test
+    void aRequestWhoseClientHasGoneOrWhoseTimeIsUpIsNotStarted() throws Exception {
+        String path = "/hang/" + admission.lanes().indexOf(admission.upkeep()) + "/t";
+        List<Wire> patient = List.of(get(path), get(path), get(path), get(path, "Ledgerline-Timeout-Ms: 600000"));
+        Served.await("the lane is full", () -> admission.upkeep().waiting() == 2);
+        get(path).close();
+        Wire halfClosed = get(path).stopSending();
+        Wire late = get(path, "Ledgerline-Timeout-Ms: 100");
+        Served.await("all wait", () -> admission.upkeep().waiting() == 5);
+
+        Thread.sleep(Steps.UNWATCHED_WAIT.toMillis() + 50);
+        released.complete(null);
+
+        patient.forEach(wire -> wire.reply().expect(204));
+        assertThat(halfClosed.reply().problem(503, "busy")).contains("closed its side");
+        assertThat(late.reply().problem(503, "busy")).contains("Ledgerline-Timeout-Ms");
+        Served.await("the lane is idle", () -> admission.upkeep().running() == 0);
+        assertThat(started).hasValue(patient.size());
+        patient.forEach(wire -> wire.begin("GET /probe").reply().expect(204));
+    }
+
+    @Test
+    void aTimeoutThatIsNoNumberIsRefused() {
+        assertThat(get("/probe", "Ledgerline-Timeout-Ms: 2s").reply().problem(400, "bad_request"))
+                .contains("milliseconds");
     }
 
     @Test
@@ -131,14 +159,15 @@ class HttpListenerTest {
         wires.forEach(wire -> assertThatThrownBy(wire::reply).isInstanceOf(UncheckedIOException.class));
     }
 
-    private Wire get(String path) {
-        Wire wire = new Wire("http://127.0.0.1:" + listener.port()).begin("GET " + path);
+    private Wire get(String path, String... headers) {
+        Wire wire = new Wire("http://127.0.0.1:" + listener.port()).begin("GET " + path, headers);
         wires.add(wire);
         return wire;
     }
 
     private void hang(Exchange exchange) {
         exchange.runIn(admission.lanes().get((int) exchange.path().number("lane")), () -> {
+            started.incrementAndGet();
             released.join();
             exchange.sendNoContent();
         });
