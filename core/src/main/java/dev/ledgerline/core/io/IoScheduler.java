@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.StoreWaits;
 import dev.ledgerline.core.platform.Trace;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -63,6 +64,7 @@ public final class IoScheduler {
 
     /** Makes a call once, on this thread, when it is its turn. */
     public <T> T once(long bytes, Supplier<T> call) {
+        StoreWaits.announce();
         IoClass ioClass = IoClass.current();
         if (ioClass.isBackground() && bytes > SMALL_BYTES) {
             byteBudget.await(bytes);
@@ -86,6 +88,7 @@ public final class IoScheduler {
         if (ioClass.isBackground() || bytes > LARGEST_HEDGED_BYTES) {
             return once(bytes, call);
         }
+        StoreWaits.announce();
         begin(ioClass);
         return Trace.get(Phase.STORE, new Race<>(ioClass, kind, bytes, call)::run);
     }

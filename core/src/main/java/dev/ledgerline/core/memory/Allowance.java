@@ -2,6 +2,7 @@ package dev.ledgerline.core.memory;
 
 import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.StoreWaits;
 import dev.ledgerline.core.platform.Trace;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -68,9 +69,12 @@ public final class Allowance {
             waiting.addLast(share);
             grant();
         }
-        if (!share.granted.tryAcquire()
-                && !Trace.get(Phase.PERMIT, () -> platform.acquire(share.granted, LONGEST_WAIT))
-                && withdraw(share)) {
+        if (share.granted.tryAcquire()) {
+            return share;
+        }
+        // Those that hold shares are mostly reading.
+        StoreWaits.announce();
+        if (!Trace.get(Phase.PERMIT, () -> platform.acquire(share.granted, LONGEST_WAIT)) && withdraw(share)) {
             throw new NoRoomException("The memory for " + what + " is all in use. Try again, or raise --memory.");
         }
         return share;

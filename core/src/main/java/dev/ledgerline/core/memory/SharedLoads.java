@@ -2,6 +2,7 @@ package dev.ledgerline.core.memory;
 
 import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.StoreWaits;
 import dev.ledgerline.core.platform.Trace;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,6 +60,7 @@ final class SharedLoads {
         try {
             Load earlier = loads.putIfAbsent(key, own);
             if (earlier != null) {
+                StoreWaits.announce();
                 return earlier;
             }
             own.value = loader.get();

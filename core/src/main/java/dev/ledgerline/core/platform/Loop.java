@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ final class Loop {
 
     private final int count;
     private final IoClass ioClass = IoClass.current();
+    private final Runnable tellOwnerOfWait = StoreWaits.announcer();
+    private final Consumer<Loop> onWait;
     private final AtomicInteger next = new AtomicInteger();
     private final AtomicInteger unfinished;
     private final Semaphore finished = new Semaphore(0);
@@ -24,6 +27,12 @@ final class Loop {
     private volatile @Nullable IntConsumer job;
 
     Loop(int count, IntConsumer job) {
+        this(count, job, loop -> {});
+    }
+
+    /** @param onWait called once for each index that waits for the store while others have yet to be taken */
+    Loop(int count, IntConsumer job, Consumer<Loop> onWait) {
+        this.onWait = onWait;
         this.count = count;
         this.unfinished = new AtomicInteger(count);
         this.job = job;
@@ -38,7 +47,7 @@ final class Loop {
         }
         try {
             if (failure.get() == null) {
-                ioClass.run(() -> body.accept(index));
+                new StoreWaits.Watch(this::indexWaits).over(() -> ioClass.run(() -> body.accept(index)));
             }
         } catch (Throwable thrown) {
             failure.compareAndSet(null, thrown);
@@ -47,6 +56,13 @@ final class Loop {
             finished.release();
         }
         return index + 1 < count;
+    }
+
+    private void indexWaits() {
+        tellOwnerOfWait.run();
+        if (next.get() < count) {
+            onWait.accept(this);
+        }
     }
 
     void runRemaining() {

@@ -1,14 +1,15 @@
 package dev.ledgerline.core.platform;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -18,15 +19,24 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import org.slf4j.LoggerFactory;
 
-/** One thread a core, a bounded set of threads that wait for the store, and one for long jobs. */
+/**
+ * One thread a core, a bounded set of threads that wait for the store, and one for long jobs. A job that has to wait for
+ * the store after all keeps its thread, and a new thread takes the core.
+ */
 final class PooledCores implements Cores {
     private static final int STORE_THREADS = 32;
+
+    /** Each has a stack and a job's buffers. Beyond this, a job keeps its core, and callers run their loops alone. */
+    private static final int DISPLACED_THREADS_PER_CORE = 8;
+
     private static final int BACKGROUND_QUEUE_JOBS = 4096;
     private static final long LONGEST_YIELD_NANOS = 2_000_000;
     private static final long YIELD_STEP_NANOS = 200_000;
 
     private final JobQueue queue = new JobQueue();
-    private final List<Thread> threads = new ArrayList<>();
+    private final int count;
+    private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    private final Semaphore displaceable;
     private final ThreadPoolExecutor storeThreads = executor("store", 0, STORE_THREADS, new SynchronousQueue<>());
     private final ThreadPoolExecutor backgroundThread =
             executor("background", 1, 1, new ArrayBlockingQueue<>(BACKGROUND_QUEUE_JOBS));
@@ -36,15 +46,16 @@ final class PooledCores implements Cores {
         if (count < 1) {
             throw new IllegalArgumentException("A pool needs at least one thread.");
         }
-        for (int i = 0; i < count; i++) {
-            threads.add(Daemons.named("core-" + i, this::serve));
+        this.count = count;
+        this.displaceable = new Semaphore(DISPLACED_THREADS_PER_CORE * count);
+        for (int core = 0; core < count; core++) {
+            startThread(core);
         }
-        threads.forEach(Thread::start);
     }
 
     @Override
     public int count() {
-        return threads.size();
+        return count;
     }
 
     @Override
@@ -76,18 +87,27 @@ final class PooledCores implements Cores {
         if (count <= 0) {
             return;
         }
-        Loop loop = new Loop(count, job);
+        Loop loop = new Loop(count, job, waiting -> {
+            // Urgent work's waits overlap, as long as that leaves each core a thread to spare.
+            if (priority == Priority.URGENT && displaceable.availablePermits() > 2 * count()) {
+                addHelper(priority, waiting);
+            }
+        });
         for (int helper = 1; helper < Math.min(count, count()); helper++) {
-            queue.add(priority, Trace.carry(() -> help(priority, loop)));
+            addHelper(priority, loop);
         }
         loop.complete(Platform.system());
+    }
+
+    private void addHelper(Priority priority, Loop loop) {
+        queue.add(priority, Trace.carry(() -> help(priority, loop)));
     }
 
     /** Goes back into the queue whenever another job waits, so that a long loop delays it by one index at most. */
     private void help(Priority priority, Loop loop) {
         while (loop.step()) {
-            if (queue.hasWaiting()) {
-                queue.add(priority, Trace.carry(() -> help(priority, loop)));
+            if (queue.hasWaiting() || !threads.contains(Thread.currentThread())) {
+                addHelper(priority, loop);
                 return;
             }
         }
@@ -146,18 +166,33 @@ final class PooledCores implements Cores {
         }
     }
 
-    private void serve() {
-        while (true) {
+    private void startThread(int core) {
+        Thread thread = Daemons.named("core-" + core, () -> serve(core));
+        threads.add(thread);
+        thread.start();
+    }
+
+    private void serve(int core) {
+        Thread self = Thread.currentThread();
+        while (threads.contains(self)) {
             try {
                 Runnable job = queue.take();
                 if (job == null) {
                     return;
                 }
-                job.run();
+                new StoreWaits.Watch(() -> displace(self, core)).over(job);
             } catch (InterruptedException meantForACancelledJob) {
                 // The flag is clear again, and the thread serves on.
             }
             Thread.interrupted();
+        }
+        displaceable.release();
+    }
+
+    private void displace(Thread waiting, int core) {
+        if (displaceable.tryAcquire()) {
+            threads.remove(waiting);
+            startThread(core);
         }
     }
 

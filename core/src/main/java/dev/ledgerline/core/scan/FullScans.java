@@ -2,13 +2,14 @@ package dev.ledgerline.core.scan;
 
 import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.StoreWaits;
 import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.scan.index.Indexer;
 import dev.ledgerline.core.scan.interval.FacetStreams;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.Lock;
 
 /**
  * Orders the plans that read much for lack of an index. Each can use every core, so a few take turns. When more pile
@@ -20,18 +21,20 @@ final class FullScans {
     /** A small coordinator admits too few plans to show a pile-up, but then the turn is never free. */
     private static final Duration LONGEST_STREAK = Duration.ofSeconds(2);
 
+    /** Only speed depends on the turn, so a plan that has waited this long goes ahead without it. */
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
     private static final Duration POLL = Duration.ofMillis(5);
 
     private final Platform platform;
     private final Indexer indexer;
-    private final Lock turn;
+    private final Semaphore turn = new Semaphore(1, true);
     private final AtomicInteger scanning = new AtomicInteger();
     private volatile long busySinceNanos;
 
     FullScans(Platform platform, Indexer indexer) {
         this.platform = platform;
         this.indexer = indexer;
-        this.turn = platform.newLock();
     }
 
     boolean isCrowded() {
@@ -41,15 +44,15 @@ final class FullScans {
                 || (others > 0 && platform.nanoTime() - busySinceNanos > LONGEST_STREAK.toNanos());
     }
 
+    /** A stretch that has to wait for the store gives the turn up. It still counts as scanning. */
     void inTurn(Runnable stretch) {
         if (scanning.getAndIncrement() == 0) {
             busySinceNanos = platform.nanoTime();
         }
-        Trace.run(Phase.PERMIT, turn::lock);
         try {
-            stretch.run();
+            boolean hasTurn = Trace.get(Phase.PERMIT, () -> platform.acquire(turn, PATIENCE));
+            StoreWaits.holding(() -> turn.release(hasTurn ? 1 : 0), stretch);
         } finally {
-            turn.unlock();
             scanning.decrementAndGet();
         }
     }

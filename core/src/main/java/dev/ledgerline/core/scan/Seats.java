@@ -3,6 +3,7 @@ package dev.ledgerline.core.scan;
 import dev.ledgerline.core.platform.Cores.Priority;
 import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.platform.StoreWaits;
 import dev.ledgerline.core.platform.Trace;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -10,10 +11,10 @@ import java.util.concurrent.Semaphore;
 /**
  * Limits how many plans compute at once. A plan's own thread works beside the pool, and the system shares the cores
  * evenly between threads: dozens of plans would finish no sooner, and would crowd out commits, index builds and the
- * compiler. Thread-safe.
+ * compiler. A plan that has to wait for the store gives its seat up, for the rest of that step. Thread-safe.
  */
 final class Seats {
-    /** Those seated may be waiting for a slow store rather than computing, so the limit is not a strict one. */
+    /** Those seated may be waiting for a slow disk rather than computing, so the limit is not a strict one. */
     private static final Duration PATIENCE = Duration.ofMillis(250);
 
     private final Platform platform;
@@ -29,12 +30,6 @@ final class Seats {
     void whileSeated(Priority priority, Runnable work) {
         Semaphore seats = priority == Priority.URGENT ? urgent : bulk;
         boolean seated = Trace.get(Phase.PERMIT, () -> platform.acquire(seats, PATIENCE));
-        try {
-            work.run();
-        } finally {
-            if (seated) {
-                seats.release();
-            }
-        }
+        StoreWaits.holding(() -> seats.release(seated ? 1 : 0), work);
     }
 }

@@ -2,6 +2,7 @@ package dev.ledgerline.core.store;
 
 import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.StoreWaits;
 import dev.ledgerline.core.platform.Trace;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -88,6 +89,7 @@ final class Blocks {
         for (int block = first; block <= last; block++) {
             Fetch other = fetch(block, Math.min(BLOCKS_PER_REQUEST, last + 1 - block));
             if (other != null) {
+                StoreWaits.announce();
                 Trace.run(Phase.STORE, () -> cache.platform.acquire(other.done, other.ioClass.deadline()));
             }
             if (!has(block)) {
