@@ -29,7 +29,6 @@ public final class Cleaner {
     /** A job that takes longer than this has to start again. */
     private static final Duration LONGEST_JOB = Duration.ofHours(1);
 
-    private static final int UNTHINNED_ROOTS = 64;
     private static final int THINNING = 10;
     private static final int LATER_ROOTS = 2;
 
@@ -65,17 +64,13 @@ public final class Cleaner {
                 horizonSlot,
                 floor.map(RootName::slot).orElse(before.floorSlot()),
                 floor.map(RootName::version).orElse(before.floorVersion()),
-                Math.max(before.thinnedVersion(), thinnableBefore(state)));
-        if (wanted.floorSlot() > before.floorSlot() || wanted.thinnedVersion() > before.thinnedVersion()) {
+                before.thinnedVersion());
+        if (wanted.floorSlot() > before.floorSlot()) {
             // Its writer may have crashed before the root was synced.
             floor.ifPresent(table.roots()::makeDurable);
             table.sequencer().submit(draft -> announce(draft, state, wanted));
         }
-        TableState announced = table.head().current();
-        Cleanup after = announced.upkeep().cleanup();
-        if (announced.createdSlot() == state.createdSlot()) {
-            thin(announced, before.thinnedVersion());
-        }
+        Cleanup after = table.head().current().upkeep().cleanup();
         if (after.floorSlot() > sweptSlot) {
             IoClass.UPKEEP.run(new Sweep(table, after.floorSlot())::run);
             sweptSlot = after.floorSlot();
@@ -95,7 +90,6 @@ public final class Cleaner {
     /** Gives up {@code wanted}, unless something that happened since {@code seen} needs it. */
     private static List<Entry> announce(TableState draft, TableState seen, Cleanup wanted) {
         Upkeep upkeep = draft.upkeep();
-        boolean raisesFloor = wanted.floorSlot() > upkeep.cleanup().floorSlot();
         if (upkeep.hasDiverged()
                 || draft.createdSlot() != seen.createdSlot()
                 || !upkeep.cleanup().equals(seen.upkeep().cleanup())
@@ -104,8 +98,7 @@ public final class Cleaner {
                         && !draft.definition()
                                 .retention()
                                 .equals(seen.definition().retention()))
-                || (raisesFloor
-                        && draft.merges().stream().anyMatch(merge -> merge.readVersion() <= wanted.floorVersion()))) {
+                || draft.merges().stream().anyMatch(merge -> merge.readVersion() <= wanted.floorVersion())) {
             return List.of();
         }
         long horizon = draft.merges().stream()
@@ -172,29 +165,7 @@ public final class Cleaner {
         }
     }
 
-    private long thinnableBefore(TableState state) {
-        return table.roots()
-                .newestFirst()
-                .takeWhile(root -> root.createdSlot() == state.createdSlot())
-                .skip(UNTHINNED_ROOTS)
-                .findFirst()
-                .map(RootName::version)
-                .orElse(0L);
-    }
-
-    private void thin(TableState state, long doneBefore) {
-        Cleanup cleanup = state.upkeep().cleanup();
-        if (cleanup.thinnedVersion() > doneBefore) {
-            table.roots()
-                    .delete(table.roots()
-                            .atOrBefore(state.createdSlot(), cleanup.thinnedVersion() - 1)
-                            .takeWhile(
-                                    root -> root.createdSlot() == state.createdSlot() && root.version() >= doneBefore)
-                            .filter(root -> mayBeThinned(root, state) && root.slot() != cleanup.floorSlot())
-                            .toList());
-        }
-    }
-
+    /** Release 0.1 deleted nine in ten of the older roots, and one of its cleaners may still be at it. */
     private static boolean mayBeThinned(RootName root, TableState state) {
         long interval = state.definition().checkpointInterval();
         return root.version() < state.upkeep().cleanup().thinnedVersion()
