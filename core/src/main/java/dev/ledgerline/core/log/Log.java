@@ -4,6 +4,7 @@ import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.RecentObjects;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
@@ -30,10 +31,11 @@ public final class Log {
     private static final String MARKERS = "terms/";
     private static final String FLOORS = "floor/";
     private static final int SLOTS_PER_FOLDER = 4096;
-    private static final int MAX_READ_AHEAD = 16;
     private static final int LISTED_SLOTS = 1000;
 
+    private final Storage storage;
     private final Store store;
+    private final @Nullable RecentObjects copies;
     private final Resources resources;
 
     /** When the oldest read began that no answer from the store has followed. */
@@ -42,7 +44,9 @@ public final class Log {
     private record CacheKey(Log log, long slot) {}
 
     public Log(Storage storage) {
+        this.storage = storage;
         this.store = storage.store();
+        this.copies = storage.recent();
         this.resources = storage.resources();
     }
 
@@ -85,8 +89,24 @@ public final class Log {
         return read(number, true);
     }
 
-    private @Nullable Slot read(long number, boolean keep) {
-        Slot cached = resources.cache().peek(new CacheKey(this, number));
+    @Nullable
+    Slot cached(long number) {
+        return resources.cache().peek(new CacheKey(this, number));
+    }
+
+    boolean hasCopy(long number) {
+        return copies != null && copies.has(new CacheKey(this, number));
+    }
+
+    @Nullable
+    Slot readCopy(long number) {
+        byte[] bytes = copies == null ? null : copies.get(new CacheKey(this, number));
+        return bytes == null ? null : decode(number, bytes);
+    }
+
+    @Nullable
+    Slot read(long number, boolean keep) {
+        Slot cached = cached(number);
         if (cached != null) {
             return cached;
         }
@@ -97,10 +117,10 @@ public final class Log {
 
     /** Decodes a slot's stored bytes, wherever they came from. */
     public Slot open(long number, byte[] bytes) {
-        return remember(decode(number, bytes), bytes.length);
+        return remember(decode(number, bytes), bytes);
     }
 
-    private static Slot decode(long number, byte[] bytes) {
+    static Slot decode(long number, byte[] bytes) {
         Slot slot = Envelope.SLOT.open(nameOf(number), bytes, Slot.class);
         if (slot.number() != number) {
             throw new CorruptException(nameOf(number), "it holds slot " + slot.number());
@@ -128,12 +148,20 @@ public final class Log {
      * is absent. The longer it goes on, the further it reads ahead.
      */
     public void readFrom(long first, long last, Predicate<Slot> reader) {
-        readInRounds(first, last, true, reader);
+        reader(SlotReader.Use.KEEP, first, first, last).forEachWhile(reader);
     }
 
     /** Like {@link #readFrom}, for slots that nobody is likely to want again, and that would only crowd the cache. */
-    public void readOnceFrom(long first, long last, Predicate<Slot> reader) {
-        readInRounds(first, last, false, reader);
+    public SlotReader readOnce(long first, long last) {
+        return reader(SlotReader.Use.ONCE, first, first, last);
+    }
+
+    /**
+     * Like {@link #readOnce}, for slots that have been served. Those that this process has seen may come from its disk,
+     * so this does not tell what the store holds now. The others, up to {@code likelyLast}, are asked for together.
+     */
+    public SlotReader readPast(long first, long likelyLast, long last) {
+        return reader(SlotReader.Use.PAST, first, likelyLast, last);
     }
 
     /**
@@ -148,42 +176,22 @@ public final class Log {
             return true;
         };
         if (!store.isRemote()) {
-            readInRounds(first, Long.MAX_VALUE - 1, true, all);
+            readFrom(first, Long.MAX_VALUE - 1, all);
             return;
         }
         for (long next = first; ; ) {
             long from = next;
             List<Long> listed = watched(() -> list(from, LISTED_SLOTS));
             long last = listed.isEmpty() ? from - 1 : listed.get(listed.size() - 1);
-            next = readInRounds(from, last, true, all);
+            next = reader(SlotReader.Use.KEEP, from, last, last).forEachWhile(all);
             if (next <= last || listed.size() < LISTED_SLOTS) {
                 return;
             }
         }
     }
 
-    /** Returns the number of the slot at which it stopped. */
-    private long readInRounds(long first, long last, boolean keep, Predicate<Slot> reader) {
-        long next = first;
-        while (next <= last) {
-            long from = next;
-            // A round costs a remote store's latency whatever its width, and a local one the threads that it wakes.
-            long width = store.isRemote() ? MAX_READ_AHEAD : (from - first) / 2;
-            int count = (int) Math.min(last - from + 1, Math.max(1, Math.min(width, MAX_READ_AHEAD)));
-            @Nullable Slot[] slots = new Slot[count];
-            if (count == 1) {
-                slots[0] = read(from, keep);
-            } else {
-                resources.cores().forEachBlocking(count, i -> slots[i] = read(from + i, keep));
-            }
-            for (Slot slot : slots) {
-                if (slot == null || !reader.test(slot)) {
-                    return next;
-                }
-                next++;
-            }
-        }
-        return next;
+    private SlotReader reader(SlotReader.Use use, long first, long likelyLast, long last) {
+        return new SlotReader(this, storage, use, first, likelyLast, last);
     }
 
     /**
@@ -255,7 +263,7 @@ public final class Log {
         }
         // One slow read does not make a store silent that takes writes.
         unansweredSinceNanos.set(null);
-        remember(slot, bytes.length);
+        remember(slot, bytes);
         return true;
     }
 
@@ -314,9 +322,13 @@ public final class Log {
         return answer;
     }
 
-    private Slot remember(Slot slot, int bytes) {
+    private Slot remember(Slot slot, byte[] bytes) {
+        CacheKey key = new CacheKey(this, slot.number());
         // Decoded, and with its inline runs opened, a slot takes several times its stored size.
-        resources.cache().put(new CacheKey(this, slot.number()), slot, 2048 + 3L * bytes);
+        resources.cache().put(key, slot, 2048 + 3L * bytes.length);
+        if (copies != null) {
+            copies.offer(key, bytes);
+        }
         return slot;
     }
 }

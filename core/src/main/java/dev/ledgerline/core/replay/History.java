@@ -1,6 +1,7 @@
 package dev.ledgerline.core.replay;
 
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.SlotReader;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.RunId;
@@ -12,9 +13,11 @@ import dev.ledgerline.core.store.CorruptException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -78,7 +81,7 @@ public final class History {
         try (Allowance.Share share =
                 storage.resources().replays().take(cached == null ? REPLAY_BYTES : bytesOf(cached))) {
             TableState state =
-                    cached != null ? cached : cache.get(key, () -> replayTo(head, version, found), History::bytesOf);
+                    cached != null ? cached : cache.get(key, () -> replayPast(head, version, found), History::bytesOf);
             share.keep(bytesOf(state));
             return work.apply(state);
         }
@@ -88,6 +91,44 @@ public final class History {
         return state.layout().tailBytes()
                 + 4096L * state.files().runs().size()
                 + (state.identity() == null ? 0 : StateSize.of(state.definition()));
+    }
+
+    /**
+     * Tries the short way first: it takes the floor from {@code head}, and as much as it can from this process's memory
+     * and disk. That is safe since every root is true, and a replay that lacks a slot fails. Then it asks the store.
+     */
+    private TableState replayPast(TableState head, long version, Set<RunId> found) {
+        Roots.Neighbours near =
+                found.isEmpty() && head.upkeep().damaged().isEmpty() ? roots.around(head, version) : null;
+        if (near != null) {
+            try {
+                return replayBetween(near, head, version);
+            } catch (CorruptException e) {
+                LOG.debug("Looking for another root: {}", e.detail());
+            }
+        }
+        return replayTo(head, version, found);
+    }
+
+    /** A root's name tells which slots follow it, so both are fetched in one round. */
+    private TableState replayBetween(Roots.Neighbours near, TableState head, long version) {
+        RootName name = near.before();
+        SlotReader slots = log.readPast(name == null ? 0 : name.slot() + 1, near.likelySlotOf(version), head.slot());
+        AtomicReference<TableState> base = new AtomicReference<>(TableState.BLANK);
+        storage.fetchSideBySide(2, i -> {
+            if (i == 0) {
+                slots.fetchAhead();
+            } else if (name != null) {
+                base.set(roots.read(name));
+            }
+        });
+        return new Replay(storage, log, Transitions.trusting(storage), Objects.requireNonNull(base.get()))
+                .toVersion(head, version, slots);
+    }
+
+    /** Tells that the newest root is now that of {@code head}, which spares a later read the listing. */
+    public void noteCheckpoint(TableState head) {
+        roots.noteNewest(head);
     }
 
     /** Like {@link #at}, but always from the store's roots as they are now. */

@@ -2,6 +2,7 @@ package dev.ledgerline.core.replay;
 
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotReader;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Rewrite;
@@ -66,8 +67,13 @@ public final class Replay {
 
     /** Stops at {@code version} of the table of {@code head}, which has that version or a later one. */
     public TableState toVersion(TableState head, long version) {
+        return toVersion(head, version, slotsUpTo(head));
+    }
+
+    /** @param slots those after this replay's state */
+    TableState toVersion(TableState head, long version, SlotReader slots) {
         return readUntil(
-                head,
+                slots,
                 at -> at.slot() >= head.createdSlot() && at.version() >= version,
                 slot -> apply(slot, slot.number() > head.createdSlot() ? version : Long.MAX_VALUE));
     }
@@ -75,14 +81,18 @@ public final class Replay {
     /** Folds nothing, so the state grows until it is {@code enough} or has the version of {@code head}. */
     TableState unfoldedUntil(TableState head, Predicate<TableState> enough) {
         return readUntil(
-                head,
+                slotsUpTo(head),
                 enough.or(at -> at.version() >= head.version()),
                 slot -> state = transitions.apply(state, slot, head.version()));
     }
 
-    private TableState readUntil(TableState head, Predicate<TableState> arrived, Consumer<Slot> step) {
+    private SlotReader slotsUpTo(TableState head) {
+        return log.readOnce(state.slot() + 1, head.slot());
+    }
+
+    private TableState readUntil(SlotReader slots, Predicate<TableState> arrived, Consumer<Slot> step) {
         if (!arrived.test(state)) {
-            log.readOnceFrom(state.slot() + 1, head.slot(), slot -> {
+            slots.forEachWhile(slot -> {
                 step.accept(slot);
                 return !arrived.test(state);
             });

@@ -4,23 +4,55 @@ import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.state.Upkeep;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.RecentObjects;
 import dev.ledgerline.core.store.Store;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes, finds and reads one table's roots. Thread-safe. */
 public final class Roots {
     private static final int FIRST_PAGE = 4;
     private static final int PAGE = 1000;
 
+    /** Enough to reach from the next regular root back past a few that were asked for by hand. */
+    private static final int NEIGHBOURS_LISTED = 8;
+
     private final Store store;
+    private final @Nullable RecentObjects recent;
     private final Cache cache;
 
     private record CacheKey(Roots roots, RootName name) {}
 
+    /** Under which the slot of a version's root is noted. */
+    private record NoteKey(Roots roots, long createdSlot, long version) {}
+
+    /**
+     * The root to replay a version from, and a later point of the log.
+     *
+     * @param before null for the log's very start
+     */
+    record Neighbours(@Nullable RootName before, RootName after) {
+        /** Commits come about evenly, and a few slots too many cost less than another round of requests. */
+        long likelySlotOf(long version) {
+            boolean isSameTable = before != null && before.createdSlot() == after.createdSlot();
+            RootName from = isSameTable ? Objects.requireNonNull(before) : new RootName(0, 0, after.createdSlot());
+            long slots = after.slot() - from.slot();
+            double share = (double) (version - from.version()) / (double) Math.max(1, after.version() - from.version());
+            return share == 0
+                    ? from.slot()
+                    : Math.min(after.slot(), from.slot() + (long) (share * (double) slots) + 4 + slots / 16);
+        }
+    }
+
     public Roots(Storage storage) {
+        this.recent = storage.recent();
         this.store = storage.store();
         this.cache = storage.resources().cache();
     }
@@ -64,20 +96,78 @@ public final class Roots {
     }
 
     public Stream<RootName> newestFirst() {
-        return after("");
+        return after("", FIRST_PAGE);
     }
 
     /** The roots of {@code version} and all older ones, of earlier tables of this name too, newest first. */
     public Stream<RootName> atOrBefore(long createdSlot, long version) {
-        return after(RootName.before(createdSlot, version));
+        return after(RootName.before(createdSlot, version), FIRST_PAGE);
+    }
+
+    void noteNewest(TableState head) {
+        RootName root = newestOf(head);
+        if (recent != null && root != null) {
+            recent.offer(
+                    new NoteKey(this, root.createdSlot(), root.version()),
+                    ByteBuffer.allocate(Long.BYTES).putLong(root.slot()).array());
+        }
+    }
+
+    /**
+     * Costs one short listing at most. The root may have gone since, and need not be the very newest that would do.
+     *
+     * @return null if no root above the floor of {@code head} was found
+     */
+    @Nullable
+    Neighbours around(TableState head, long version) {
+        int interval = head.definition().checkpointInterval();
+        long regular = version / interval * interval;
+        RootName newest = newestOf(head);
+        RootName before = newest != null && newest.version() <= version ? newest : noted(head, regular);
+        RootName after = noted(head, regular + interval);
+        Neighbours near = before == null
+                ? listAround(head, version, regular + interval)
+                : new Neighbours(before, after == null ? RootName.of(head) : after);
+        long slot = near.before == null ? 0 : near.before.slot();
+        return slot >= head.upkeep().cleanup().floorSlot() && slot <= head.slot() ? near : null;
+    }
+
+    private Neighbours listAround(TableState head, long version, long nextRegular) {
+        RootName after = RootName.of(head);
+        for (Iterator<RootName> names = after(RootName.before(head.createdSlot(), nextRegular), NEIGHBOURS_LISTED)
+                        .iterator();
+                names.hasNext(); ) {
+            RootName name = names.next();
+            if (name.createdSlot() < head.createdSlot() || name.version() <= version) {
+                return new Neighbours(name, after);
+            }
+            after = name;
+        }
+        return new Neighbours(null, after);
+    }
+
+    private @Nullable RootName noted(TableState head, long version) {
+        byte[] slot = recent == null ? null : recent.get(new NoteKey(this, head.createdSlot(), version));
+        return slot == null
+                ? null
+                : new RootName(
+                        head.createdSlot(), version, ByteBuffer.wrap(slot).getLong());
+    }
+
+    /** The root that the log names as the newest of this table, or null if it has none yet. */
+    public static @Nullable RootName newestOf(TableState head) {
+        Upkeep upkeep = head.upkeep();
+        return upkeep.checkpointSlot() <= head.createdSlot()
+                ? null
+                : new RootName(head.createdSlot(), upkeep.checkpointVersion(), upkeep.checkpointSlot());
     }
 
     public void delete(List<RootName> names) {
         store.delete(names.stream().map(RootName::objectName).toList());
     }
 
-    private Stream<RootName> after(String name) {
-        return Listing.of(store, RootName.FOLDER, name, FIRST_PAGE, PAGE)
+    private Stream<RootName> after(String name, int firstPage) {
+        return Listing.of(store, RootName.FOLDER, name, firstPage, PAGE)
                 .map(RootName::parse)
                 .flatMap(Optional::stream);
     }

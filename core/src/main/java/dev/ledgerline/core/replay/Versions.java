@@ -37,11 +37,26 @@ public final class Versions {
 
     /** A version expires when it has been out of date for the whole retention period. The newest never does. */
     public void requireRetained(TableState head, long version) {
+        requireReplayable(head, version);
+        if (version < head.version() && hasExpired(head, version)) {
+            throw expired("Version " + version, head);
+        }
+    }
+
+    /** The same for the version of {@code state}. One that was made within the period needs no search of the log. */
+    public void requireRetained(TableState head, TableState state) {
+        if (state.version() < head.version() && state.timeMillis() < cutoffMillis(head)) {
+            requireRetained(head, state.version());
+        }
+    }
+
+    /** Refuses a version that is yet to come, or that cleanup or vacuum has taken. */
+    public static void requireReplayable(TableState head, long version) {
         if (version < 0 || version > head.version()) {
             throw LedgerlineException.notFound(
                     "There is no version " + version + "; the newest is " + head.version() + ".");
         }
-        if (version < head.oldestVersion() || (version < head.version() && hasExpired(head, version))) {
+        if (version < head.oldestVersion()) {
             throw expired("Version " + version, head);
         }
     }

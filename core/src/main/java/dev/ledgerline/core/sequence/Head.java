@@ -192,6 +192,9 @@ public final class Head {
         if (after.slot() != before.slot()) {
             movedNanos = platform.nanoTime();
         }
+        if (after.upkeep().checkpointSlot() != before.upkeep().checkpointSlot()) {
+            history.noteCheckpoint(after);
+        }
         // A busy log would otherwise push all else out of the cache, and through the old generation of the heap.
         if (after.merges().isEmpty() || !leads(after)) {
             log.forget(before.upkeep().checkpointSlot(), after.upkeep().checkpointSlot() - 1);

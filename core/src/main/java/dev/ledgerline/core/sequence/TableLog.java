@@ -103,9 +103,7 @@ public record TableLog(
 
     /** Runs {@code work} on that state, whose memory stays counted meanwhile. */
     public <T> T at(TableState newest, long version, Function<TableState, T> work) {
-        if (version < newest.oldestVersion()) {
-            throw Versions.expired("Version " + version, newest);
-        }
+        Versions.requireReplayable(newest, version);
         return version == newest.version() ? work.apply(newest) : history.at(newest, version, work);
     }
 

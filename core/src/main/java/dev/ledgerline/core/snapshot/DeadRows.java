@@ -7,6 +7,7 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.store.BlockCache;
 import dev.ledgerline.core.store.CachedObject;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.RecentObjects;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
@@ -71,7 +72,24 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
         }
 
         private Cache.Loaded<SavedRows> loadWhole(Storage storage) {
+            RecentObjects recent = storage.recent();
+            byte[] copy = recent == null ? null : recent.get(this);
+            if (copy != null) {
+                try {
+                    return loaded(storage, copy);
+                } catch (CorruptException damagedCopy) {
+                    // The store's may be sound.
+                }
+            }
             byte[] object = fetch(storage);
+            if (recent != null) {
+                // Reads of older versions want it long after the memory cache has dropped it.
+                recent.put(this, object);
+            }
+            return loaded(storage, object);
+        }
+
+        private Cache.Loaded<SavedRows> loaded(Storage storage, byte[] object) {
             RoaringBitmap rows = decode(object);
             return new Cache.Loaded<>(new SavedRows.Whole(rows), () -> {
                 BitmapSlices.Source near = near(storage.store(), object);

@@ -10,9 +10,12 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.store.BlockCache;
+import dev.ledgerline.core.store.RecentObjects;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -34,6 +37,20 @@ public record Storage(Store store, Runs runs, Resources resources) {
 
     public Platform platform() {
         return resources.platform();
+    }
+
+    /** Null if the store has no block cache. */
+    public @Nullable RecentObjects recent() {
+        return store instanceof BlockCache cache ? cache.recent() : null;
+    }
+
+    /** Runs jobs that each wait for the store about once, and waits. A directory's run in turn. */
+    public void fetchSideBySide(int count, IntConsumer job) {
+        if (store instanceof BlockCache cache) {
+            cache.fetchSideBySide(count, job);
+        } else {
+            (store.isRemote() ? resources.cores() : Cores.inline()).forEachBlocking(count, job);
+        }
     }
 
     /** A fresh name for something made by a job that began at {@code bornSlot}. */

@@ -6,6 +6,7 @@ import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.platform.WaitingThreads;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * Puts the local disk in front of any store's ranged reads and uploads. Whole reads, sizes and listings pass it by, so
@@ -24,6 +25,7 @@ public final class BlockCache extends ForwardingStore {
         /** For blocks that a caller is waiting for. */
         final WaitingThreads fetchers;
 
+        private final RecentObjects recent;
         private final WaitingThreads foregroundReaders;
         private final WaitingThreads backgroundReaders;
         private final Cache<String, CachedObject> objects;
@@ -31,7 +33,8 @@ public final class BlockCache extends ForwardingStore {
         Shared(Resources resources) {
             this.platform = resources.platform();
             this.disk = resources.disk();
-            this.fetchers = new WaitingThreads(platform, 40);
+            this.fetchers = new WaitingThreads(platform, 64);
+            this.recent = new RecentObjects(resources);
             this.foregroundReaders = new WaitingThreads(platform, 16);
             this.backgroundReaders = new WaitingThreads(platform, 16);
             this.objects = Caffeine.newBuilder()
@@ -99,6 +102,16 @@ public final class BlockCache extends ForwardingStore {
     @Override
     public Store under(String folder) {
         return new BlockCache(inner.under(folder), shared);
+    }
+
+    /** Shared by all folders. Only those who may do without the store's word look here. */
+    public RecentObjects recent() {
+        return shared.recent;
+    }
+
+    /** Runs requests that a caller is waiting for side by side, on threads that background work does not tie up. */
+    public void fetchSideBySide(int count, IntConsumer request) {
+        shared.fetchers.forEach(count, request);
     }
 
     /** Asks the store nothing. */

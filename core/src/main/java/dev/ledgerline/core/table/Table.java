@@ -254,8 +254,10 @@ public final class Table {
         }
         long version =
                 at.version() != null ? at.version() : table.versions().at(head, Objects.requireNonNull(at.timestamp()));
-        table.versions().requireRetained(head, version);
-        return table.at(head, version, work);
+        return table.at(head, version, state -> {
+            table.versions().requireRetained(head, state);
+            return work.apply(state);
+        });
     }
 
     private <T> T withHead(Function<TableState, T> work) {

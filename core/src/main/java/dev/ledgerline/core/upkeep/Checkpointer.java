@@ -6,6 +6,7 @@ import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.replay.Relayout;
 import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.replay.Roots;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
@@ -109,12 +110,11 @@ public final class Checkpointer {
     /** Writes a checkpoint if the root that the log names as the newest has been deleted. */
     public void replaceLostRoot() {
         TableState state = table.head().peek();
-        Upkeep upkeep = state.upkeep();
-        if (!state.exists() || !table.head().leads(state) || upkeep.checkpointSlot() <= state.createdSlot()) {
-            return;
-        }
-        RootName root = new RootName(state.createdSlot(), upkeep.checkpointVersion(), upkeep.checkpointSlot());
-        if (!table.roots().exists(root)) {
+        RootName root = Roots.newestOf(state);
+        if (root != null
+                && state.exists()
+                && table.head().leads(state)
+                && !table.roots().exists(root)) {
             LOG.warn("The root {} of {} is missing. Writing a checkpoint.", root.objectName(), table.name());
             checkpointNow();
         }
