@@ -78,7 +78,7 @@ class SlicedBitmapsTest {
     private List<DeadRows> write(RelayedStore bucket) {
         Storage writer = Storage.of(bucket.direct, "t", bucket.resources);
         List<DeadRows> runs = IntStream.range(0, BITMAPS)
-                .mapToObj(run -> new DeadRows.Saved(new RunId(1, run, run), rows.getCardinality()))
+                .mapToObj(run -> new DeadRows.Saved(new RunId(1, run, run), rows.getCardinality(), null))
                 .map(saved -> new DeadRows(saved, new RoaringBitmap()))
                 .toList();
         runs.forEach(run -> Envelope.DEAD_ROWS.create(writer.store(), name(run), rows));

@@ -12,6 +12,7 @@ import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.memory.Sizes;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.scan.HeldCondition;
 import dev.ledgerline.core.scan.Planner;
@@ -56,16 +57,21 @@ public final class Committer {
      * @param findings the look-ups that another coordinator has done for it, if any
      */
     public CommitResult commit(CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
+        return begin(request, readCheck, findings).finish();
+    }
+
+    /** Like {@link #commit}, but leaves the wait for the log to the caller. */
+    public Pending<CommitResult> begin(
+            CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
         if (request.restoredVersion() != null) {
             checkpointer.relieve();
-            return CommitResult.at(new Restore(table, gate, request, request.restoredVersion()).run());
+            return Pending.done(CommitResult.at(new Restore(table, gate, request, request.restoredVersion()).run()));
         }
         Attempt attempt = new Attempt(request, readCheck);
         if (findings != null) {
             attempt.resolution.assume(findings);
         }
-        table.sequencer().submit(attempt);
-        return attempt.result;
+        return table.sequencer().begin(attempt).map(decided -> attempt.result);
     }
 
     private final class Attempt implements Proposal {

@@ -64,7 +64,7 @@ public enum Envelope {
 
     /** Decodes {@code bytes}, or throws a {@link CorruptException} that names {@code objectName}. */
     public <T> T open(String objectName, byte[] bytes, Class<T> type) {
-        if (kindOf(bytes) != this || ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES) != checksum(bytes)) {
+        if (kindOf(bytes) != this || checksumIn(bytes) != checksum(bytes)) {
             throw new CorruptException(objectName, "its checksum does not match");
         }
         if (bytes[5] < OLDEST_FORMAT_VERSION || bytes[5] > FORMAT_VERSION) {
@@ -101,6 +101,11 @@ public enum Envelope {
             store.makeDurable(objectName);
         }
         return created;
+    }
+
+    /** The checksum that sealed bytes end with. */
+    public static int checksumIn(byte[] sealed) {
+        return ByteBuffer.wrap(sealed).getInt(sealed.length - Integer.BYTES);
     }
 
     private static int checksum(byte[] sealed) {

@@ -96,9 +96,15 @@ public final class Cache {
         return cached != null ? cached : loads.get(key, () -> loadCostly(key, loadBytes, load, bytes));
     }
 
-    private <T> T loadCostly(Object key, long loadBytes, Supplier<Loaded<T>> load, ToLongFunction<T> bytes) {
+    /** What {@link #getCostly} has at hand, or null. */
+    @SuppressWarnings("TypeParameterUnusedInFormals")
+    public <T> @Nullable T peekCostly(Object key) {
         T sheltered = sheltered(key);
-        T justLoaded = sheltered != null ? sheltered : glance(key);
+        return sheltered != null ? sheltered : glance(key);
+    }
+
+    private <T> T loadCostly(Object key, long loadBytes, Supplier<Loaded<T>> load, ToLongFunction<T> bytes) {
+        T justLoaded = peekCostly(key);
         if (justLoaded != null) {
             return justLoaded;
         }

@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.platform.Trace;
@@ -73,17 +74,19 @@ public final class Sequencer {
      *     {@code outcome_unknown}
      */
     public void submit(Proposal proposal) {
-        for (int attempt = 1; ; attempt++) {
-            proposal.prepare(head.peek());
-            Ticket ticket = new Ticket(proposal, attempt < PREPARATIONS);
-            Trace.run(Phase.TURN, () -> await(ticket));
-            Trace.explain(Phase.TURN, Phase.WRITE, ticket.writeNanos);
-            if (ticket.failure != null) {
-                throw ticket.failure;
-            } else if (!ticket.bounced) {
-                return;
+        begin(proposal).finish();
+    }
+
+    /** Like {@link #submit}, but leaves the wait to the caller. */
+    public Pending<Proposal> begin(Proposal proposal) {
+        Ticket first = enqueue(proposal, 1);
+        return new Pending<>(first.smooth, () -> {
+            Ticket ticket = first;
+            for (int attempt = 2; !await(ticket); attempt++) {
+                ticket = enqueue(proposal, attempt);
             }
-        }
+            return proposal;
+        });
     }
 
     RecentSlots recent() {
@@ -102,9 +105,11 @@ public final class Sequencer {
                 && head.leads(head.peek());
     }
 
-    private void await(Ticket ticket) {
+    private Ticket enqueue(Proposal proposal, int attempt) {
+        proposal.prepare(head.peek());
+        Ticket ticket = new Ticket(proposal, attempt < PREPARATIONS);
         synchronized (this) {
-            if (ticket.proposal.isUpkeep()) {
+            if (proposal.isUpkeep()) {
                 queue.addFirst(ticket);
             } else {
                 queue.addLast(ticket);
@@ -112,14 +117,25 @@ public final class Sequencer {
         }
         // On an idle log the proposer writes its own slot, which saves waking two threads.
         if (takeTurn()) {
-            writeSlot();
+            Trace.run(Phase.TURN, this::writeSlot);
         }
-        if (!ticket.settled.tryAcquire() && !platform.acquire(ticket.settled, Turns.PATIENCE)) {
+        return ticket;
+    }
+
+    /** Returns false if the proposal was sent back for more preparation. */
+    private boolean await(Ticket ticket) {
+        if (!ticket.settled.tryAcquire()
+                && !Trace.get(Phase.TURN, () -> platform.acquire(ticket.settled, Turns.PATIENCE))) {
             throw withdraw(ticket)
                     ? LedgerlineException.busy(
                             "The store is too slow to take more writes. Nothing was written. Try again.")
                     : outcomeUnknown("it is too slow");
         }
+        Trace.explain(Phase.TURN, Phase.WRITE, ticket.writeNanos);
+        if (ticket.failure != null) {
+            throw ticket.failure;
+        }
+        return !ticket.bounced;
     }
 
     private boolean withdraw(Ticket ticket) {

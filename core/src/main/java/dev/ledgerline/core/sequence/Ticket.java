@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sequence;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ final class Ticket {
     final boolean mayBounce;
 
     final Semaphore settled = new Semaphore(0);
+    final CompletableFuture<Boolean> smooth = new CompletableFuture<>();
     boolean bounced;
     long writeNanos;
 
@@ -26,5 +28,6 @@ final class Ticket {
     void settle(@Nullable RuntimeException instead) {
         failure = instead == null ? failure : instead;
         settled.release();
+        smooth.complete(failure == null && !bounced);
     }
 }

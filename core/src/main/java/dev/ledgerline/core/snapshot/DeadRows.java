@@ -26,15 +26,21 @@ import org.roaringbitmap.RoaringBitmap;
 public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
     public static final DeadRows NONE = new DeadRows(null, new RoaringBitmap());
 
-    /** A stored bitmap. */
-    public record Saved(RunId id, int count) {
+    /**
+     * A stored bitmap.
+     *
+     * @param checksum that of its object, by which a process that has worked it out knows that it was right; absent in
+     *     format 1
+     */
+    public record Saved(RunId id, int count, @Nullable Integer checksum) {
         /** A bit for each row of the largest run that compaction makes. */
         private static final long USUAL_LARGEST_BYTES = 4 << 20;
 
         /** Stores {@code rows} under a fresh name. */
         static Saved write(Storage storage, long bornSlot, RoaringBitmap rows) {
             rows.runOptimize();
-            Saved saved = new Saved(storage.newId(bornSlot), rows.getCardinality());
+            Saved saved = new Saved(
+                    storage.newId(bornSlot), rows.getCardinality(), Envelope.checksumIn(Envelope.DEAD_ROWS.seal(rows)));
             Envelope.DEAD_ROWS.create(storage.store(), saved.objectName(), rows);
             return saved;
         }
@@ -81,8 +87,8 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
                     // The store's may be sound.
                 }
             }
-            byte[] object = fetch(storage);
-            if (recent != null) {
+            byte[] derived = Derivation.objectOf(storage, this);
+byte[] object = derived == null ? fetch(storage) : derived; if (recent != null) {
                 // Reads of older versions want it long after the memory cache has dropped it.
                 recent.put(this, object);
             }

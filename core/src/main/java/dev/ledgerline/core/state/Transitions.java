@@ -9,6 +9,7 @@ import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.Shelf;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.snapshot.Derivation;
 import dev.ledgerline.core.snapshot.Lineage;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Resolution;
@@ -187,7 +188,13 @@ public final class Transitions {
         int held = Swap.countHeld(files.runs(), LiveRun::id, entry.inputs());
         if (held == entry.inputs().size()
                 && entry.outputs().stream().flatMap(LiveRun::named).noneMatch(avoided)) {
-            entry.outputs().forEach(output -> Lineage.note(storage, output.ref(), entry.inputs()));
+            for (LiveRun output : entry.outputs()) {
+                Lineage.note(storage, output.ref(), entry.inputs());
+                LiveRun before = files.find(output.id());
+                if (before != null) {
+                    Derivation.note(storage, before.dead(), output.dead());
+                }
+            }
             return state.withLayout(state.layout().withFiles(files.replace(entry.inputs(), entry.outputs())));
         }
         // A root already has the rewrites that its own checkpoint logged a few slots later.

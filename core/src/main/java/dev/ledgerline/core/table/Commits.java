@@ -9,6 +9,7 @@ import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.TablePin;
@@ -50,32 +51,37 @@ final class Commits {
     CommitResult commit(Change change, CommitOptions options) {
         TableState known = table.head().peek();
         TableState state = known.exists() && known.id().equals(pin.id()) ? known : table.current();
-        return send(state, CommitRequest.of(state.id(), change, options, storage.platform()));
+        return send(state, CommitRequest.of(state.id(), change, options, storage.platform()))
+                .finish();
     }
 
     /** The lines are read by the columns that this process knows of, and again if the sequencer knows better. */
-    CommitResult commitLines(byte[] lines, int length, CommitOptions options) {
+    Pending<CommitResult> commitLines(byte[] lines, int length, CommitOptions options) {
         TableState known = table.head().peek();
         if (!known.exists() || !pin.allows(known.id())) {
-            return commit(read(table.current(), lines, length), options);
+            return Pending.done(commit(read(table.current(), lines, length), options));
         }
-        try {
-            CommitRequest request =
-                    CommitRequest.of(known.id(), read(known, lines, length), options, storage.platform());
-            CommitResult result = send(
-                    known, request.readByColumns(known.definition().schema().size()));
-            pin.require(known.id());
-            return result;
-        } catch (LedgerlineException e) {
-            if (!REFUSALS.contains(e.code())) {
-                throw e;
-            }
-            TableState newest = table.current();
-            if (Objects.equals(newest.identity(), known.identity())) {
-                throw e;
-            }
-            return commit(read(newest, lines, length), options);
-        }
+        return Pending.begin(() -> {
+                    CommitRequest request =
+                            CommitRequest.of(known.id(), read(known, lines, length), options, storage.platform());
+                    return send(
+                            known,
+                            request.readByColumns(known.definition().schema().size()));
+                })
+                .map(result -> {
+                    pin.require(known.id());
+                    return result;
+                })
+                .recovering(LedgerlineException.class, e -> {
+                    if (!REFUSALS.contains(e.code())) {
+                        throw e;
+                    }
+                    TableState newest = table.current();
+                    if (Objects.equals(newest.identity(), known.identity())) {
+                        throw e;
+                    }
+                    return commit(read(newest, lines, length), options);
+                });
     }
 
     private Change read(TableState state, byte[] lines, int length) {
@@ -85,13 +91,13 @@ final class Commits {
         }
     }
 
-    private CommitResult send(TableState state, CommitRequest commit) {
+    private Pending<CommitResult> send(TableState state, CommitRequest commit) {
         Change change = commit.change();
         Indexing.ahead(storage, planner, state, change);
         boolean isSmall = change.addCount() + change.removeCount() <= URGENT_ACTIONS;
         try (Cores.Urgent unused = isSmall ? storage.resources().cores().urgent() : null) {
-            Request.Answer answer = router.ask(new Request.Commit(commit, scout.ofCommit(change)));
-            return new CommitResult(answer.number(), answer.skipped());
+            return router.begin(new Request.Commit(commit, scout.ofCommit(change)))
+                    .map(answer -> new CommitResult(answer.number(), answer.skipped()));
         }
     }
 

@@ -7,6 +7,7 @@ import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Committer;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.MergeDesk;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
@@ -84,8 +85,8 @@ final class Desk {
         return Objects.requireNonNullElse(earlier.get(), id);
     }
 
-    CommitResult commit(CommitRequest request, @Nullable Findings findings) {
-        return committer.commit(request, null, findings);
+    Pending<CommitResult> commit(CommitRequest request, @Nullable Findings findings) {
+        return committer.begin(request, null, findings);
     }
 
     long checkpoint(boolean full) {

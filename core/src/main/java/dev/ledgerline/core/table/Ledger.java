@@ -6,6 +6,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.memory.Allowance;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.Feed;
@@ -131,7 +132,7 @@ public final class Ledger implements AutoCloseable {
     }
 
     /** Carries out what another coordinator passed on through {@link Peers#call}. */
-    public byte[] receive(String table, byte[] request) {
+    public Pending<byte[]> receive(String table, byte[] request) {
         try (Allowance.Share unused = admit(table)) {
             return tables.use(table).router().receive(request);
         }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.sequence.Feed;
 import java.time.Duration;
 
@@ -13,7 +14,7 @@ public interface Peers {
         }
 
         @Override
-        public byte[] call(String address, String table, byte[] request) {
+        public Pending<byte[]> call(String address, String table, byte[] request) {
             throw new PeerUnreachableException(address + " cannot be called from an embedded ledger");
         }
 
@@ -27,12 +28,12 @@ public interface Peers {
     String self();
 
     /**
-     * Has the peer run {@link Ledger#receive}, and waits for as long as it shows signs of life.
+     * Has the peer run {@link Ledger#receive}. Finishing waits for as long as it shows signs of life.
      *
      * @throws PeerUnreachableException if it refuses the connection or falls silent
      *
      */
-    byte[] call(String address, String table, byte[] request);
+    Pending<byte[]> call(String address, String table, byte[] request);
 
     /** Has the peer run {@link Ledger#slotsAfter}. Returns no bytes if it fails to, or takes longer than allowed. */
     default byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {

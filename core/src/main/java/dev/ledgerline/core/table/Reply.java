@@ -2,6 +2,7 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.store.StoreException;
 import java.util.Objects;
@@ -16,20 +17,23 @@ record Reply(
         @Nullable ErrorCode error,
         String detail,
         @Nullable Long currentVersion) {
-    static Reply of(Supplier<Request.Answer> work) {
-        try {
-            return new Reply(work.get(), false, false, null, "", null);
-        } catch (LedgerlineException e) {
-            Long currentVersion =
-                    e.currentVersion().isPresent() ? e.currentVersion().getAsLong() : null;
-            return new Reply(
-                    null,
-                    e instanceof NotSequencerException,
-                    e instanceof StoreException,
-                    e.code(),
-                    e.detail(),
-                    currentVersion);
-        }
+    /** Whatever refuses the work becomes part of the reply. */
+    static Pending<Reply> of(Supplier<Pending<Request.Answer>> work) {
+        return Pending.begin(work)
+                .map(answer -> new Reply(answer, false, false, null, "", null))
+                .recovering(LedgerlineException.class, Reply::refusing);
+    }
+
+    private static Reply refusing(LedgerlineException e) {
+        Long currentVersion =
+                e.currentVersion().isPresent() ? e.currentVersion().getAsLong() : null;
+        return new Reply(
+                null,
+                e instanceof NotSequencerException,
+                e instanceof StoreException,
+                e.code(),
+                e.detail(),
+                currentVersion);
     }
 
     /** Whether another coordinator might do better with the store. */

@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.Findings;
@@ -44,6 +45,11 @@ sealed interface Request {
 
     Answer answer(Desk desk);
 
+    /** Like {@link #answer}. A kind that comes in crowds leaves its wait for the log to the caller. */
+    default Pending<Answer> begin(Desk desk) {
+        return Pending.done(answer(desk));
+    }
+
     /** Answered with the id of the table that this key has created, now or before. */
     record Create(String key, String id, TableDefinition definition) implements Request {
         @Override
@@ -66,7 +72,12 @@ sealed interface Request {
 
         @Override
         public Answer answer(Desk desk) {
-            return Answer.of(desk.commit(commit, findings));
+            return begin(desk).finish();
+        }
+
+        @Override
+        public Pending<Answer> begin(Desk desk) {
+            return desk.commit(commit, findings).map(Answer::of);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.Head;
@@ -11,6 +12,7 @@ import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.Witnesses;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,14 +56,20 @@ final class Router {
     }
 
     Request.Answer ask(Request request) {
+        return begin(request).finish();
+    }
+
+    /** Like {@link #ask}, but leaves the wait to the caller. */
+    Pending<Request.Answer> begin(Request request) {
         Delivery delivery = new Delivery(request);
-        try {
-            return delivery.run();
-        } catch (LedgerlineException e) {
-            // "Nothing was written" would be true only of the last attempt. These two come before the look for its key.
-            boolean tellsNothing = e.code() == ErrorCode.BUSY || e.code() == ErrorCode.NOT_FOUND;
-            throw delivery.inDoubt && tellsNothing ? outcomeUnknown(e.detail()) : e;
-        }
+        return Pending.begin(() -> delivery.deliver(head.peek()))
+                .recovering(NotSequencerException.class, moved -> delivery.repeat())
+                .recovering(LedgerlineException.class, e -> {
+                    // "Nothing was written" would be true only of the last attempt. These two come before the look for
+                    // its key.
+                    boolean tellsNothing = e.code() == ErrorCode.BUSY || e.code() == ErrorCode.NOT_FOUND;
+                    throw delivery.inDoubt && tellsNothing ? outcomeUnknown(e.detail()) : e;
+                });
     }
 
     /** For a request that can be done without: one call, and no takeover. Null unless another process answered it. */
@@ -70,31 +78,35 @@ final class Router {
         try {
             return sequencer == null || !canCall(sequencer.address()) || silence.isOf(sequencer)
                     ? null
-                    : call(sequencer, request).value();
+                    : call(sequencer, request).finish().value();
         } catch (PeerUnreachableException | LedgerlineException e) {
             return null;
         }
     }
 
-    private Reply call(Entry.Fence sequencer, Request request) {
+    private Pending<Reply> call(Entry.Fence sequencer, Request request) {
         byte[] sealed = Envelope.MESSAGE.seal(new Forwarded(sequencer.term(), request));
-        byte[] message = peers.call(sequencer.address(), table.name(), sealed);
-        return Envelope.MESSAGE.open("the reply of " + sequencer.address(), message, Reply.class);
+        Pending<Reply> reply = Pending.begin(() -> peers.call(sequencer.address(), table.name(), sealed))
+                .map(message -> Envelope.MESSAGE.open("the reply of " + sequencer.address(), message, Reply.class));
+        // A refusal may lead to a takeover, which needs a thread.
+        return reply.smoothOnlyIf(arrived -> arrived.error() == null);
     }
 
     /** A request is passed on once only, so that no copy of it outlives its sender's takeover. */
-    byte[] receive(byte[] message) {
+    Pending<byte[]> receive(byte[] message) {
         Forwarded forwarded = Envelope.MESSAGE.open("a forwarded request", message, Forwarded.class);
-        return Envelope.MESSAGE.seal(Reply.of(() -> {
-            if (!head.leads(head.peek())) {
-                TableState state = head.current();
-                if (state.sequencer() != null && state.sequencer().address().equals(peers.self())) {
-                    takeOver(state);
-                }
-            }
-            Desk desk = desks.current();
-            return carryOut(forwarded.request(), desk != null && desk.term() == forwarded.term() ? desk : null);
-        }));
+        return Reply.of(() -> {
+                    if (!head.leads(head.peek())) {
+                        TableState state = head.current();
+                        if (state.sequencer() != null
+                                && state.sequencer().address().equals(peers.self())) {
+                            takeOver(state);
+                        }
+                    }
+                    Desk desk = desks.current();
+                    return carryOut(forwarded.request(), desk != null && desk.term() == forwarded.term() ? desk : null);
+                })
+                .map(Envelope.MESSAGE::seal);
     }
 
     byte[] slotsAfter(String address, Feed.Question question, Duration patience) {
@@ -105,11 +117,12 @@ final class Router {
         table.takeover().attempt(seen, peers.self());
     }
 
-    private Request.Answer carryOut(Request request, @Nullable Desk desk) {
+    private Pending<Request.Answer> carryOut(Request request, @Nullable Desk desk) {
         if (desk == null) {
             throw new NotSequencerException();
         }
-        return recovery.around(() -> request.answer(desk));
+        return recovery.around(() -> request.begin(desk))
+                .recovering(CorruptException.class, damage -> recovery.around(() -> request.answer(desk)));
     }
 
     private boolean canCall(String address) {
@@ -202,17 +215,18 @@ final class Router {
 
     private final class Delivery {
         private final Request request;
+        private final long deadline = platform.nanoTime() + PATIENCE.toNanos();
         private boolean inDoubt;
 
         Delivery(Request request) {
             this.request = request;
         }
 
-        Request.Answer run() {
-            long deadline = platform.nanoTime() + PATIENCE.toNanos();
-            for (int attempt = 0; ; attempt++) {
+        /** After the first attempt has met no sequencer. */
+        Request.Answer repeat() {
+            for (int attempt = 1; ; attempt++) {
                 try {
-                    return deliver(attempt == 0 ? head.peek() : head.current());
+                    return deliver(head.current()).finish();
                 } catch (NotSequencerException e) {
                     if (attempt > 2 && platform.nanoTime() - deadline > 0) {
                         throw e;
@@ -223,7 +237,7 @@ final class Router {
             }
         }
 
-        private Request.Answer deliver(TableState state) {
+        Pending<Request.Answer> deliver(TableState state) {
             Entry.Fence sequencer = state.sequencer();
             if (!head.leads(state)) {
                 if (sequencer != null && canCall(sequencer.address())) {
@@ -234,7 +248,7 @@ final class Router {
             return carryOut(request, desks.current());
         }
 
-        private Request.Answer forward(Entry.Fence sequencer) {
+        private Pending<Request.Answer> forward(Entry.Fence sequencer) {
             long startNanos = platform.nanoTime();
             silence.trying(sequencer, startNanos);
             if (silence.isOf(sequencer) && !isAliveAfterAll(sequencer)) {
@@ -244,9 +258,14 @@ final class Router {
                         : LedgerlineException.busy(
                                 "The table's sequencer does not answer this coordinator. Nothing was written. Try another.");
             }
+            Pending<Reply> reply = call(sequencer, request);
+            return new Pending<>(reply.smooth(), () -> answerFrom(reply, sequencer, startNanos));
+        }
+
+        private Request.Answer answerFrom(Pending<Reply> pending, Entry.Fence sequencer, long startNanos) {
             String problem;
             try {
-                Reply reply = call(sequencer, request);
+                Reply reply = pending.finish();
                 if (!reply.isStoreTrouble()) {
                     silence.heard(sequencer);
                     return reply.valueOrThrow();

@@ -11,6 +11,7 @@ import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.TablePin;
@@ -138,6 +139,11 @@ public final class Table {
 
     /** Commits a few JSON Lines, mostly without asking the store for the newest state first. */
     public CommitResult commitLines(byte[] lines, int length, CommitOptions options) {
+        return beginCommit(lines, length, options).finish();
+    }
+
+    /** Like {@link #commitLines}, but leaves the wait for the log to the caller, which keeps {@code lines} until it has finished. */
+    public Pending<CommitResult> beginCommit(byte[] lines, int length, CommitOptions options) {
         return commits.commitLines(lines, length, options);
     }
 

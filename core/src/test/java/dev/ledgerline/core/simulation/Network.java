@@ -1,6 +1,7 @@
 package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Stores;
@@ -104,14 +105,14 @@ final class Network {
             }
 
             @Override
-            public byte[] call(String address, String table, byte[] request) {
-                return Network.this.call(
+            public Pending<byte[]> call(String address, String table, byte[] request) {
+                return Pending.done(Network.this.call(
                         machine,
                         coordinators.get(address),
                         PING,
                         Integer.MAX_VALUE,
                         Ledger::canSequence,
-                        ledger -> ledger.receive(table, request));
+                        ledger -> ledger.receive(table, request).finish()));
             }
 
             @Override

@@ -57,6 +57,27 @@ class SavedDeadRowsTest {
     }
 
     @Test
+    void aNewBitmapIsWorkedOutFromTheDeathsThatWereSeen() {
+        dead.saved().load(storage);
+        RoaringBitmap died = RoaringBitmap.andNot(RoaringBitmap.bitmapOfRange(60_000, 70_000), rows);
+        RoaringBitmap diedSince = RoaringBitmap.andNot(RoaringBitmap.bitmapOfRange(200_000, 200_100), rows);
+        DeadRows after = save(RoaringBitmap.or(rows, died)).plus(diedSince);
+        Derivation.note(storage, dead.plus(died).plus(diedSince), after);
+        List<StoreStep> steps = store.recordSteps();
+
+        assertAnswers(after, RoaringBitmap.or(rows, RoaringBitmap.or(died, diedSince)), 100_000);
+        assertThat(steps).noneMatch(Kind.READ.of(".dead"));
+    }
+
+    @Test
+    void aBitmapThatWasWorkedOutWronglyIsFetched() {
+        DeadRows after = save(RoaringBitmap.bitmapOf(1, 2, 3));
+        Derivation.note(storage, DeadRows.NONE.plus(RoaringBitmap.bitmapOf(1, 2, 4)), after);
+
+        assertThat(after.all(storage).toArray()).containsExactly(1, 2, 3);
+    }
+
+    @Test
     void aBitmapThatHasRoomIsNotAskedInTheStore() {
         RoaringBitmap few = BitmapSlicesTest.dense(random, 4);
         DeadRows small = save(few);

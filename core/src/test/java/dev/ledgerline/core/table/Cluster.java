@@ -7,6 +7,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.scan.KeyRange;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sort.Change;
@@ -191,9 +192,10 @@ final class Cluster implements AutoCloseable {
         }
 
         @Override
-        public byte[] call(String peer, String table, byte[] request) {
+        public Pending<byte[]> call(String peer, String table, byte[] request) {
 
-            return link.carry(() -> at(peer).receive(table, request));
+            return Pending.blocking(
+                    () -> link.carry(() -> at(peer).receive(table, request).finish()));
         }
 
         @Override

@@ -7,6 +7,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.Storage;
@@ -122,7 +123,7 @@ class WorkerCompactionTest {
             }
 
             @Override
-            public byte[] call(String address, String table, byte[] request) {
+            public Pending<byte[]> call(String address, String table, byte[] request) {
                 throw new PeerUnreachableException(address);
             }
 

@@ -2,8 +2,10 @@ package dev.ledgerline.server.http;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.NoRoomException;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.scan.IndexPending;
+import dev.ledgerline.server.admission.BufferBudget;
 import dev.ledgerline.server.admission.Lane;
 import java.time.Duration;
 import java.util.Queue;
@@ -30,6 +32,11 @@ public final class Steps {
 
     /** Until then nobody looks, so a client that only stops sending after its request is served like any other. */
     static final Duration UNWATCHED_WAIT = Duration.ofMillis(500);
+    /** From here on, a thread watches whether the sequencer is still there. */
+    private static final Duration SLOW_WRITE = Duration.ofMillis(300);
+
+    /** Its look-ups, its ticket and its call to the sequencer. */
+    private static final int WAITING_WRITE_BYTES = 16 << 10;
 
     private final Exchange exchange;
     private final long startNanos = System.nanoTime();
@@ -147,6 +154,39 @@ public final class Steps {
         var unused = pending.built()
                 .orTimeout(leftNanos, TimeUnit.NANOSECONDS)
                 .whenComplete((built, late) -> exchange.attempt(late == null ? again : () -> exchange.refuse(pending)));
+    }
+
+    /**
+     * Ends a step by waiting for a write, with no place and no thread if there is memory for that. A write that is slow
+     * or needs more work goes on in {@code lane}.
+     *
+     * @param bodyBytes the size of what the write was made from, by which its memory is counted
+     * @param then must not block
+     */
+    public <T> void await(Pending<T> write, int bodyBytes, Lane lane, Consumer<T> then) {
+        Runnable finish = () -> then.accept(write.finish());
+        BufferBudget.Account memory = exchange.own(exchange.admission().bodies().open(exchange));
+        if (write.smooth().isDone() || !memory.tryCharge(WAITING_WRITE_BYTES + bodyBytes / 2)) {
+            finish.run();
+            return;
+        }
+        exchange.trace().idleIn(Phase.TURN);
+        var unused = write.smooth()
+                .copy()
+                .completeOnTimeout(false, SLOW_WRITE.toNanos(), TimeUnit.NANOSECONDS)
+                .thenAccept(smooth -> {
+                    if (smooth) {
+                        exchange.attempt(finish);
+                    } else {
+                        lane.enter(
+                                new BegunWrite(exchange, finish),
+                                place -> exchange.resume(() -> {
+                                    try (place) {
+                                        finish.run();
+                                    }
+                                }));
+                    }
+                });
     }
 
     /** Begins a long wait with no place. If the client goes first, the request is ended and {@code forget} runs. */

@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.ServerTiming;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.platform.Phase;
 import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.sequence.Feed;
@@ -79,13 +80,22 @@ public final class HttpPeers implements Peers, AutoCloseable {
     }
 
     @Override
-    public byte[] call(String address, String table, byte[] message) {
+    public Pending<byte[]> call(String address, String table, byte[] message) {
         Request request = newRequest(address, table, "")
                 .method(HttpMethod.POST)
                 .idleTimeout(0, TimeUnit.SECONDS)
                 .body(new BytesRequestContent(MediaTypes.BYTES, slices(message)));
-        ContentResponse reply =
-                await(address, request, new CompletableResponseListener(request, PeerRoutes.MAX_MESSAGE_BYTES).send());
+        long startNanos = System.nanoTime();
+        CompletableFuture<ContentResponse> reply =
+                new CompletableResponseListener(request, PeerRoutes.MAX_MESSAGE_BYTES).send();
+        return new Pending<>(
+                reply.handle((response, failure) -> failure == null && response.getStatus() == 200),
+                () -> contentOf(address, await(address, request, reply, startNanos)));
+    }
+
+    private static byte[] contentOf(String address, ContentResponse reply) {
+        // The caller took the wait for one in a sequencer's queue.
+        Trace.explain(Phase.TURN, Phase.FORWARD, Long.MAX_VALUE);
         Map<String, Long> there =
                 ServerTiming.parse(reply.getHeaders().get(ServerTiming.HEADER)).micros();
         for (Phase phase : Phase.values()) {
@@ -142,8 +152,8 @@ public final class HttpPeers implements Peers, AutoCloseable {
         return lastChances.answer(address).join();
     }
 
-    private ContentResponse await(String address, Request request, CompletableFuture<ContentResponse> reply) {
-        long startNanos = System.nanoTime();
+    private ContentResponse await(
+            String address, Request request, CompletableFuture<ContentResponse> reply, long startNanos) {
         try (Trace.Span unused = Trace.enter(Phase.FORWARD)) {
             while (true) {
                 try {

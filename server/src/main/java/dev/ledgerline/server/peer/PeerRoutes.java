@@ -52,7 +52,12 @@ public record PeerRoutes(Ledger ledger, Lane lane, Lane followers) {
                         MAX_MESSAGE_BYTES,
                         message -> exchange.runIn(lane, () -> {
                             try {
-                                exchange.send(200, MediaTypes.BYTES, ledger.receive(exchange.table(), message));
+                                exchange.steps()
+                                        .await(
+                                                ledger.receive(exchange.table(), message),
+                                                message.length,
+                                                lane,
+                                                reply -> exchange.send(200, MediaTypes.BYTES, reply));
                             } catch (CorruptException unreadable) {
                                 // Damage to the table would be inside the reply.
                                 throw LedgerlineException.badRequest(

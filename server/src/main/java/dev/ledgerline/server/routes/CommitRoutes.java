@@ -32,7 +32,12 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 lanes.commits(),
                 Table::newChange,
                 (table, change) -> exchange.sendJson(200, table.commitForResult(change, options)),
-                (table, body) -> exchange.sendJson(200, table.commitLines(body.bytes(), body.length(), options)));
+                (table, body) -> exchange.steps()
+                        .await(
+                                table.beginCommit(body.bytes(), body.length(), options),
+                                body.length(),
+                                lanes.commits(),
+                                result -> exchange.sendJson(200, result)));
     }
 
     private void restore(Exchange exchange) {

@@ -63,14 +63,15 @@ class HttpPeersTest {
                     pingedOften.join();
                     call.send(200, MediaTypes.BYTES, body);
                 }));
-        assertThat(peers.call(address, "t", message)).isEqualTo(message);
+        assertThat(peers.call(address, "t", message).finish()).isEqualTo(message);
     }
 
     @Test
     void aFrozenPeerIsGivenUp() throws IOException {
         try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             String address = "http://127.0.0.1:" + frozen.getLocalPort();
-            assertThatThrownBy(() -> peers.call(address, "t", MESSAGE)).isInstanceOf(PeerUnreachableException.class);
+            assertThatThrownBy(() -> peers.call(address, "t", MESSAGE).finish())
+                    .isInstanceOf(PeerUnreachableException.class);
             assertThat(peers.isAlive(address)).isFalse();
             assertThat(peers.slotsAfter(address, "t", new Feed.Question(1, 0), Duration.ofMillis(10)))
                     .isEmpty();
@@ -80,13 +81,14 @@ class HttpPeersTest {
     @Test
     void aPeerThatSaysItCannotSequenceIsGivenUp() {
         String address = serve(HttpPeersTest::refuse, neverAnswered -> {});
-        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE)).isInstanceOf(PeerUnreachableException.class);
+        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE).finish())
+                .isInstanceOf(PeerUnreachableException.class);
     }
 
     @Test
     void anOverloadedPeerIsBusyAndNotUnreachable() {
         String address = serve(Exchange::sendNoContent, HttpPeersTest::refuse);
-        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE))
+        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE).finish())
                 .isInstanceOfSatisfying(
                         LedgerlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BUSY));
     }
@@ -103,7 +105,7 @@ class HttpPeersTest {
         String address = serve(neverAnswered -> {}, call -> call.send(200, MediaTypes.BYTES, MESSAGE));
         CompletableFuture<Boolean> alive = CompletableFuture.supplyAsync(() -> peers.isAlive(address));
         while (!alive.isDone()) {
-            assertThat(peers.call(address, "t", MESSAGE)).isEqualTo(MESSAGE);
+            assertThat(peers.call(address, "t", MESSAGE).finish()).isEqualTo(MESSAGE);
         }
         assertThat(alive.join()).isTrue();
     }
@@ -113,7 +115,7 @@ class HttpPeersTest {
         String address = serve(Exchange::sendNoContent, call -> {
             throw LedgerlineException.badRequest("What?");
         });
-        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE))
+        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE).finish())
                 .isInstanceOfSatisfying(
                         LedgerlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BUSY))
                 .hasMessageContaining("What?");
