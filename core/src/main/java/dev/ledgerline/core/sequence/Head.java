@@ -14,6 +14,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -50,6 +51,9 @@ public final class Head {
 
     /** The last slot that this process has confirmed or may have served. A rebuild can leave the state behind it. */
     private final AtomicLong lastSlot = new AtomicLong(-1);
+
+    /** A command that reads the store itself may have no right to delete, and answers no coordinator's clients. */
+    private volatile boolean isCoordinator = true;
 
     private volatile long movedNanos;
     private volatile ToLongFunction<TableState> sequencersWord = known -> -1;
@@ -119,6 +123,11 @@ public final class Head {
     /** Has reads ask {@code word}, which catches up with the sequencer and gives its last slot, or else -1. */
     void askSequencerWith(ToLongFunction<TableState> word) {
         sequencersWord = word;
+    }
+
+    /** Lets this process read a store in which it may not delete a marker. */
+    public void serveNoClients() {
+        isCoordinator = false;
     }
 
     /** Like {@link #current}, without resting on a marker. Callers that wait together share a probe. */
@@ -278,10 +287,21 @@ public final class Head {
                 later = listed;
                 quietSinceNanos = platform.nanoTime();
             } else if (platform.nanoTime() - quietSinceNanos >= QUIET.toNanos() || isLongIdle(found)) {
-                marker.revoke(found.sequencer());
+                revokeToServe(found);
                 return;
             }
             platform.sleep(LOOKS_APART);
+        }
+    }
+
+    private void revokeToServe(TableState found) {
+        try {
+            marker.revoke(found.sequencer());
+        } catch (StoreException e) {
+            if (isCoordinator) {
+                throw e;
+            }
+            LOG.debug("Reading a version that coordinators may serve only later: {}", e.detail());
         }
     }
 

@@ -279,6 +279,13 @@ public final class Sequencer {
             draft.tickets().forEach(ticket -> ticket.settle(new NotSequencerException()));
             return null;
         }
+        if (inDoubt() != null) {
+            // It fell into doubt during this draft. The next turn settles it first.
+            draft.tickets()
+                    .forEach(ticket -> ticket.settle(LedgerlineException.busy(
+                            "The store has not confirmed an earlier write. Nothing was written. Try again.")));
+            return null;
+        }
         Flight flight = new Flight(draft, term(), lastConfirmed, log, platform);
         flights.add(flight);
         lastSent = draft.result().slot();

@@ -10,14 +10,13 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The parts that read and write one table's log, wired together.
  *
- * @param term the one term that work on this log may write in; null for work that writes nothing itself
+ * @param term the one term that work on this log may write in; null for background work, which any term of this process will do for
  * @param pin null for background work, which serves whichever table has the name
  */
 public record TableLog(
@@ -65,7 +64,11 @@ public record TableLog(
     }
 
     public Sequencer sequencer() {
-        return Objects.requireNonNull(term, "only work within a term writes to the log");
+        Sequencer sequencer = term == null ? leadership.sequencer() : term;
+        if (sequencer == null) {
+            throw new NotSequencerException();
+        }
+        return sequencer;
     }
 
     /** The newest state of the table, which must exist. */

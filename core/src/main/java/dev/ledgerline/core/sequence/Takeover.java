@@ -27,6 +27,9 @@ public final class Takeover {
     /** A successor that deleted the marker has long written its fences by then. */
     private static final Duration RENEW_AFTER = Duration.ofSeconds(1);
 
+    /** A marker that is lost again within this doubles the wait, since each renewal stops commits for a moment. */
+    private static final Duration LONGEST_RENEW_AFTER = Duration.ofMinutes(1);
+
     private final Storage storage;
     private final Log log;
     private final Head head;
@@ -37,6 +40,7 @@ public final class Takeover {
     // Only the thread that renews uses these.
     private Entry.@Nullable Fence unmarked;
     private long unmarkedNanos;
+    private long renewAfterNanos;
 
     Takeover(Storage storage, Log log, Head head, Leadership leadership) {
         this.storage = storage;
@@ -74,9 +78,13 @@ public final class Takeover {
             return;
         }
         if (!own.equals(unmarked)) {
+            long lastedNanos = platform.nanoTime() - unmarkedNanos - renewAfterNanos;
+            renewAfterNanos = unmarked == null || lastedNanos > LONGEST_RENEW_AFTER.toNanos()
+                    ? RENEW_AFTER.toNanos()
+                    : Math.min(2 * renewAfterNanos, LONGEST_RENEW_AFTER.toNanos());
             unmarked = own;
             unmarkedNanos = platform.nanoTime();
-        } else if (platform.nanoTime() - unmarkedNanos >= RENEW_AFTER.toNanos()) {
+        } else if (platform.nanoTime() - unmarkedNanos >= renewAfterNanos) {
             inTurn(() -> succeed(own, own.address()));
         }
     }

@@ -88,7 +88,8 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
                 }
             }
             byte[] derived = Derivation.objectOf(storage, this);
-byte[] object = derived == null ? fetch(storage) : derived; if (recent != null) {
+            byte[] object = derived == null ? fetch(storage) : derived;
+            if (recent != null) {
                 // Reads of older versions want it long after the memory cache has dropped it.
                 recent.put(this, object);
             }

@@ -20,27 +20,20 @@ import dev.ledgerline.core.vacuum.Claims;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a process does for a table during one term as its sequencer. Thread-safe. */
 final class Desk {
     private final TableLog table;
-    private final Checkpointer checkpointer;
-    private final Compactor compactor;
-    private final SharedJob<Long> fullCheckpoint;
-    private final Cleaner cleaner;
+    private final Upkeepers upkeepers;
     private final Committer committer;
     private final MergeDesk merges;
     private final Claims claims;
 
-    Desk(TableLog table, Planner planner, LongSupplier maxTailBytes) {
+    Desk(TableLog table, Planner planner, Upkeepers upkeepers) {
         this.table = table;
-        this.checkpointer = new Checkpointer(table, maxTailBytes);
-        this.compactor = new Compactor(table, planner);
-        this.fullCheckpoint = new SharedJob<>(table.storage().platform(), () -> compactor.rewriteAll(checkpointer));
-        this.cleaner = new Cleaner(table, checkpointer);
-        this.committer = new Committer(table, planner, checkpointer);
+        this.upkeepers = upkeepers;
+        this.committer = new Committer(table, planner, upkeepers.checkpointer());
         this.merges = new MergeDesk(table, planner, committer);
         this.claims = new Claims(table);
     }
@@ -90,7 +83,7 @@ final class Desk {
     }
 
     long checkpoint(boolean full) {
-        return full ? fullCheckpoint.run() : checkpointer.checkpointNow();
+        return full ? upkeepers.fullCheckpoint().run() : checkpointer().checkpointNow();
     }
 
     long term() {
@@ -98,15 +91,15 @@ final class Desk {
     }
 
     Checkpointer checkpointer() {
-        return checkpointer;
+        return upkeepers.checkpointer();
     }
 
     Compactor compactor() {
-        return compactor;
+        return upkeepers.compactor();
     }
 
     Cleaner cleaner() {
-        return cleaner;
+        return upkeepers.cleaner();
     }
 
     MergeDesk merges() {

@@ -40,11 +40,15 @@ final class OpenTable {
 
     OpenTable(Store root, String name, Resources resources, Planner planner, Peers peers, LongSupplier maxTailBytes) {
         this.table = TableLog.open(root, name, resources);
+        if (peers.self().isEmpty()) {
+            table.head().serveNoClients();
+        }
         this.planner = planner;
         this.dataFiles = root.under(name);
         this.root = root;
         this.recovery = new Recovery(table);
-        this.desks = new Desks(table, inTerm -> new Desk(inTerm, planner, maxTailBytes));
+        Upkeepers upkeepers = Upkeepers.of(table, planner, maxTailBytes);
+        this.desks = new Desks(table, inTerm -> new Desk(inTerm, planner, upkeepers));
         this.router = new Router(table, peers, desks, recovery);
         this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());

@@ -14,7 +14,6 @@ import dev.ledgerline.core.upkeep.Compactor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 
 /** Writes a new table's history straight into a store, at the times that its caller gives. Not thread-safe. */
@@ -58,7 +57,7 @@ public final class TableSeeder {
         clock.nowMillis = time.toEpochMilli();
         TableLog log = table.log();
         CommitRequest request = CommitRequest.of(log.current().id(), change, CommitOptions.NONE, clock);
-        Objects.requireNonNull(log.leadership().sequencer(), "another process has taken the new table over")
+        log.sequencer()
                 .submit(draft -> List.of(new Entry.Commit(
                         draft.version() + 1,
                         Math.max(clock.nowMillis, draft.timeMillis()),

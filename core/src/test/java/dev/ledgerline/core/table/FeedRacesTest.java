@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -95,6 +96,29 @@ class FeedRacesTest {
         Cluster.Node reader = cluster.start();
         reader.store.failAlways(Kind.CREATE.of(""));
         assertThat(reader.version()).isEqualTo(2);
+    }
+
+    @Test
+    void aCommandReadsAStoreInWhichItMayNotDeleteButACoordinatorDoesNot() {
+        Cluster.Node command = cluster.start();
+        command.store.failAlways(Kind.DELETE.of(""));
+        assertThat(command.version()).isEqualTo(1);
+
+        sequencer.append(1);
+        follower.feedLink = delivery -> new byte[0];
+        follower.store.failAlways(Kind.DELETE.of(""));
+        Refusals.assertRefused(ErrorCode.BUSY, follower::version);
+    }
+
+    @Test
+    void markersThatAreLostAgainAndAgainAreRenewedLessAndLessOften() {
+        for (int second = 0; second < 40; second++) {
+            sequencer.append(1);
+            cluster.start().version();
+            sequencer.ledger.tidy();
+            cluster.clock.advance(Duration.ofSeconds(1));
+        }
+        assertThat(sequencer.ledger.status().get(0).takeovers()).isBetween(3L, 7L);
     }
 
     @Test

@@ -1,0 +1,21 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.upkeep.Checkpointer;
+import dev.ledgerline.core.upkeep.Cleaner;
+import dev.ledgerline.core.upkeep.Compactor;
+import java.util.function.LongSupplier;
+
+/** A sequencer's background work on one table. It outlives a term, so that renewing one loses no long compaction. */
+record Upkeepers(Checkpointer checkpointer, Compactor compactor, Cleaner cleaner, SharedJob<Long> fullCheckpoint) {
+    static Upkeepers of(TableLog table, Planner planner, LongSupplier maxTailBytes) {
+        Checkpointer checkpointer = new Checkpointer(table, maxTailBytes);
+        Compactor compactor = new Compactor(table, planner);
+        return new Upkeepers(
+                checkpointer,
+                compactor,
+                new Cleaner(table, checkpointer),
+                new SharedJob<>(table.storage().platform(), () -> compactor.rewriteAll(checkpointer)));
+    }
+}
