@@ -11,7 +11,7 @@ the check's mergers abandoned any merge that they did not expect, which hid thos
 | Drop and restore the main table | one model, and large tables are covered | The check traces a version to its request by the sizes of its adds, which a restore repeats. Every rule of both judges would need a table id, and a table that lives for seconds never reaches compaction or cleanup |
 | A second name, with rules of its own | the old rules stay as they are | its tables are tiny, and their last versions may be dropped before anyone has read them |
 
-Both use a second name. In the check, a write's number is its key and its author, so the log says which write made
+The check and the simulation both use a second name. In the check, a write's number is its key and its author, so the log says which write made
 each version. An alteration has no author, so its number is in the retention that it sets. The simulation reads the
 slots themselves and misses nothing. It gives three seeds in ten the second name, and late copies of commits, restores and
 alterations go to the main table in all. A hundred seeds went from 2.15 to 2.53 million steps.
