@@ -72,6 +72,21 @@ class HedgedCreateTest {
         assertThatThrownBy(() -> create(1)).isInstanceOf(StoreException.class);
     }
 
+    @Test
+    void aCreateThatMustNotBeRepeatedHasNoTwin() {
+        try (Pause first = faulty.pauseAt(Kind.CREATE.of("marker"))) {
+            CompletableFuture<Void> created = CompletableFuture.runAsync(
+                    () -> IoClass.LOG.run(() -> store.createOnce("marker", ByteBuffer.allocate(1))));
+            first.awaitReached();
+            // By the time that a later create has been hedged, this one would have been too.
+            theTwinOfAStalledCreateWins();
+
+            assertThat(faulty.isDurable("marker")).isFalse();
+            first.resume();
+            created.join();
+        }
+    }
+
     private boolean create(int content) {
         return IoClass.LOG.call(() -> store.create("slot", ByteBuffer.wrap(new byte[] {(byte) content})));
     }

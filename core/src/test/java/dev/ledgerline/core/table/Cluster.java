@@ -79,6 +79,13 @@ final class Cluster implements AutoCloseable {
         return node;
     }
 
+    /** A coordinator whose store is remote, so that it overlaps its slots and asks the sequencer. */
+    Node startRemote(String address) {
+        Node node = start(address);
+        node.store.moveFarAway();
+        return node;
+    }
+
     List<String> objects(String folder) {
         return store.objects().list(TableFixture.NAME + "/_ledgerline/" + folder, "", Integer.MAX_VALUE);
     }

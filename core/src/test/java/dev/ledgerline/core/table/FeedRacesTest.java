@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,8 +24,8 @@ import org.junit.jupiter.api.Test;
 /** Followers that ask the sequencer for the end of the log. */
 class FeedRacesTest {
     private final Cluster cluster = new Cluster(Cluster.DEFINITION);
-    private final Cluster.Node sequencer = remote("sequencer");
-    private final Cluster.Node follower = remote("follower");
+    private final Cluster.Node sequencer = cluster.startRemote("sequencer");
+    private final Cluster.Node follower = cluster.startRemote("follower");
 
     @BeforeEach
     void follow() {
@@ -90,6 +92,37 @@ class FeedRacesTest {
     }
 
     @Test
+    void aCoordinatorThatOpensTheTableAheadOfItsSequencerIsNeverTakenBack() {
+        assertNeverTakenBack(cluster.startRemote("newcomer")::version);
+    }
+
+    @Test
+    void aLaterSlotThatOverlapsTheProbedOneDoesNotConfirmIt() {
+        Cluster.Node prober = cluster.start();
+        prober.pauseAt(
+                Kind.SYNC.of("log/"),
+                () -> assertRefused(
+                        ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.send(Edit.add("later", 1), CommitOptions.NONE)));
+        assertNeverTakenBack(() -> prober.table().log().current().version());
+    }
+
+    @Test
+    void aLookBeforeATakeoverLeavesNoUnconfirmedSlotToBeServed() {
+        assertNeverTakenBack(() -> {
+            follower.table().log().head().look();
+            return follower.version();
+        });
+    }
+
+    @Test
+    void aRebuildLeavesNoUnconfirmedSlotToBeServed() {
+        assertNeverTakenBack(() -> {
+            follower.table().log().head().reload();
+            return follower.version();
+        });
+    }
+
+    @Test
     void aProbeServesAnUnconfirmedSlotFromAStoreThatTakesNoWrites() {
         sequencer.store.crashAt(0, Kind.CREATED.of("log/"));
         assertThatThrownBy(() -> sequencer.append(1)).isInstanceOf(SimulatedCrash.class);
@@ -147,7 +180,7 @@ class FeedRacesTest {
 
     @Test
     void aMarkerThatMayStillLandLateIsNeverUsed() {
-        Cluster.Node successor = remote("sequencer");
+        Cluster.Node successor = cluster.startRemote("sequencer");
         successor.store.delayWrite("terms/");
         successor.append(1);
         follower.assertCurrent();
@@ -223,24 +256,27 @@ class FeedRacesTest {
     }
 
     @Test
-    void aLateFenceInAGapThatCleanupLeftIsNotTakenForTheLog() {
-        Cluster.Node late = cluster.start();
-        late.version();
-        late.pauseAt(Kind.CREATE.of("log/"), sequencer::outliveRetention);
-        late.store.crashAt(0, Kind.CREATED.of("log/"));
-        assertThatThrownBy(() ->
-                        late.table().router().takeOver(late.table().log().head().peek()))
-                .isInstanceOf(SimulatedCrash.class);
-        // Only the number, so that the follower reads the slots from the store.
-        follower.feedLink = delivery -> Arrays.copyOf(delivery.arrive(), Long.BYTES);
-
+    void aFollowerThatCleanupHasPassedDoesNotServeWhatItHolds() {
+        sequencer.outliveRetention();
         follower.assertCurrent();
-        assertThat(follower.table().describe(At.newest()).sequencer()).isEqualTo("sequencer");
     }
 
-    private Cluster.Node remote(String address) {
-        Cluster.Node node = cluster.start(address);
-        node.store.moveFarAway();
-        return node;
+    @Test
+    void aCommitThatARebuildKeptOutOfTheSequencersStateIsServed() {
+        sequencer.pauseAt(Kind.CREATE.of("log/"), sequencer.table().log().head()::reload);
+        sequencer.commit(Edit.add("acknowledged", 1));
+
+        follower.assertCurrent();
+        sequencer.assertCurrent();
+    }
+
+    /** {@code reader} runs while the sequencer's next slot has landed without its knowing. */
+    private void assertNeverTakenBack(LongSupplier reader) {
+        List<Long> served = new ArrayList<>();
+        sequencer.pauseAt(
+                Kind.CREATED.of("log/"),
+                () -> served.addAll(List.of(reader.getAsLong(), follower.version(), sequencer.version())));
+        sequencer.send(Edit.add("unconfirmed", 1), CommitOptions.NONE);
+        assertThat(served).hasSize(3).isSorted();
     }
 }

@@ -60,6 +60,45 @@ class PipelineRacesTest {
     }
 
     @Test
+    void aProbeMakesEverySlotInFlightDurableBeforeItServesTheLast() {
+        long first = nextSlot();
+        sequencer.pauseAt(Kind.SYNC.of(Log.nameOf(first)), () -> {
+            sendInVain(Edit.add("second", 2));
+            assertThat(cluster.start().version()).isEqualTo(5);
+            assertThat(cluster.objects("log/")).allMatch(cluster.store::isDurable);
+        });
+        sequencer.commit(Edit.add("first", 1));
+    }
+
+    @Test
+    void aMissingSlotThatALaterOneConfirmsIsDamageAndNoGap() {
+        long first = nextSlot();
+        sequencer.append(2);
+        cluster.store.objects().delete(cluster.objects(Log.nameOf(first)));
+
+        assertRefused(ErrorCode.CORRUPT, cluster.start()::version);
+    }
+
+    @Test
+    void aResendThatMeetsItsOwnBytesKeepsItsTerm() {
+        sequencer.store.failAt(Kind.CREATED.of("log/"));
+        sequencer.append(1);
+
+        assertThat(sequencer.ledger.status().get(0).takeovers()).isOne();
+    }
+
+    @Test
+    void aCommitWhoseCheckReadsTheLogWaitsUntilNothingIsInFlight() {
+        CommitOptions checked = CommitOptions.NONE.withReadVersion(3L);
+        sequencer.pauseAt(
+                Kind.CREATE.of("log/"),
+                () -> assertRefused(ErrorCode.BUSY, () -> sequencer.send(Edit.add("checked", 1), checked)));
+        sequencer.append(1);
+
+        assertThat(sequencer.send(Edit.add("checked", 1), checked)).isEqualTo(5);
+    }
+
+    @Test
     void slotsBehindAFenceAreVoidForEveryReader() {
         Cluster.Node successor = cluster.start();
         loseSlotBefore(

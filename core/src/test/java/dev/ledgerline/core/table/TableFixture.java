@@ -58,6 +58,11 @@ public final class TableFixture implements AutoCloseable {
         }
     }
 
+    /** Tries to depose the sequencer, however well that is doing. */
+    public static void takeOver(Table table) {
+        table.router().takeOver(table.log().head().look());
+    }
+
     public static Change build(ChangeBuilder builder, Model.Edit edit, boolean dataChange) {
         builder.readJsonLines(new ByteArrayInputStream(edit.jsonLines(dataChange)));
         return builder.finish();

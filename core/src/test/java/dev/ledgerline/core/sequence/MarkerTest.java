@@ -1,0 +1,67 @@
+package dev.ledgerline.core.sequence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.FaultyStore;
+import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.store.TestResources;
+import dev.ledgerline.core.table.ManualClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Which reads of a marker count as a proof. */
+class MarkerTest {
+    private static final Entry.Fence TERM = new Entry.Fence(1, "sequencer", true, true);
+
+    private final ManualClock clock = new ManualClock(1);
+    private final FaultyStore store = new FaultyStore();
+    private final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
+    private final Log log = new Log(Storage.of(store, "t", resources.resources()));
+    private final Marker marker = new Marker(log, clock);
+
+    @AfterEach
+    void close() {
+        resources.close();
+    }
+
+    @Test
+    void aReadThatBeganBeforeTheProofIsNone() {
+        log.createMarker(TERM.term());
+        List<Marker.Proof> later = new ArrayList<>();
+        store.at(0, Kind.ANSWER.of("terms/"), () -> {
+            log.deleteMarker(TERM.term());
+            later.add(marker.beginProof(TERM));
+        });
+
+        assertThat(marker.beginProof(TERM).await()).isTrue();
+        assertThat(later.get(0).await()).isFalse();
+    }
+
+    @Test
+    void theMarkerOfAnotherTermIsNone() {
+        Entry.Fence next = new Entry.Fence(2, "successor", true, true);
+        log.createMarker(next.term());
+        store.at(0, Kind.READ.of("terms/"), () -> {
+            clock.advance(Duration.ofSeconds(1));
+            assertThat(marker.beginProof(next).await()).isTrue();
+        });
+
+        assertThat(marker.beginProof(TERM).await()).isFalse();
+    }
+
+    @Test
+    void aReadThatFailsIsNoneButLeavesTheTermInForce() {
+        log.createMarker(TERM.term());
+        store.failAt(Kind.READ.of("terms/"));
+
+        assertThat(marker.beginProof(TERM).await()).isFalse();
+        assertThat(marker.isInForce(TERM)).isTrue();
+    }
+}

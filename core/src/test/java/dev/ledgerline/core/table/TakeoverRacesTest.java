@@ -1,0 +1,279 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.sequence.NotSequencerException;
+import dev.ledgerline.core.sequence.Sequencer;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.FaultyStore;
+import dev.ledgerline.core.store.Pause;
+import dev.ledgerline.core.store.SimulatedCrash;
+import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.table.Model.Edit;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Fences that are sent blindly, among a predecessor's slots and a rival's fences. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TakeoverRacesTest {
+    private static final long RIVAL = 99;
+
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
+    private final Cluster.Node sequencer = cluster.startRemote("sequencer");
+    private final Cluster.Node successor = cluster.startRemote("successor");
+    private final Cluster.Node follower = cluster.startRemote("follower");
+    private TableState start;
+    private long first;
+
+    @BeforeEach
+    void lead() {
+        sequencer.append(3);
+        successor.assertCurrent();
+        follower.assertCurrent();
+        start = sequencer.table().log().head().peek();
+        first = start.slot() + 1;
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    @Test
+    void aSuccessorDeletesTheMarkerBeforeItsFirstFence() {
+        successor.pauseAt(Kind.CREATE.of("log/"), () -> assertThat(sequencer
+                        .table()
+                        .log()
+                        .log()
+                        .hasMarker(start.sequencer().term()))
+                .isFalse());
+        succeed();
+
+        follower.assertCurrent();
+        sequencer.assertCurrent();
+    }
+
+    @ParameterizedTest(name = "{0} won, {1} void")
+    @CsvSource({"0, 1", "0, 7", "3, 0", "3, 2", "6, 7"})
+    void versionsAreFoundByNumberAndByTimeAmongBlindFencesAndVoidSlots(int won, int voids) {
+        successor.pauseAt(Kind.CREATE.of("log/"), () -> {
+            for (int i = 0; i < won; i++) {
+                commitLater(sequencer);
+            }
+            // The lost slot holds no commit, so the first void one has the very version that comes next.
+            crashWithInFlight(first + won, voids);
+        });
+        TableFixture.takeOver(successor.table());
+
+        for (int i = 0; i < 9; i++) {
+            commitLater(successor);
+            Table table = follower.table();
+            List<CommitInfo> history = table.history(Long.MAX_VALUE, 100);
+            assertThat(history).extracting(CommitInfo::author).containsOnlyNulls();
+            for (CommitInfo commit :
+                    history.stream().filter(c -> c.version() > 3).toList()) {
+                assertThat(table.commitAt(commit.version()).info()).isEqualTo(commit);
+                assertThat(versionAt(commit.time())).isEqualTo(commit.version());
+                assertThat(versionAt(commit.time().plusMillis(500))).isEqualTo(commit.version());
+                assertThat(versionAt(commit.time().minusMillis(1))).isEqualTo(commit.version() - 1);
+            }
+        }
+    }
+
+    @Test
+    void theFencesReachTheLastSlotThatAFullPipelineCanHold() {
+        long last = first + Log.MAX_IN_FLIGHT - 1;
+        sequencer.store.onEveryStep(step -> {
+            if (Kind.CREATE.of(Log.nameOf(last)).test(step)) {
+                throw new FaultyStore.LateWrite();
+            }
+        });
+        crashWithInFlight(first, Log.MAX_IN_FLIGHT - 1);
+        successor.pauseAt(Kind.CREATE.of(Log.nameOf(last)), cluster.store::landLateWrites);
+        succeed();
+
+        assertThat(successor.ledger.status().get(0).takeovers()).isOne();
+        cluster.assertDurable();
+    }
+
+    @Test
+    void noMoreSlotsAreInFlightThanASuccessorFences() {
+        sequencer.pauseAt(Kind.CREATE.of("log/"), () -> {
+            sendInVain(Log.MAX_IN_FLIGHT - 1);
+            assertRefused(ErrorCode.BUSY, () -> sequencer.send(Edit.add("waits", 1), CommitOptions.NONE));
+        });
+        sequencer.send(Edit.add("first", 1), CommitOptions.NONE);
+
+        assertThat(cluster.objects(Log.nameOf(first + Log.MAX_IN_FLIGHT))).isEmpty();
+    }
+
+    @Test
+    void aSlotThatWasWrittenBehindALostOneIsNotAcknowledged() {
+        Sequencer term = sequencer.table().log().leadership().sequencer();
+        try (Pause lost = sequencer.store.pauseAt(Kind.CREATE.of(Log.nameOf(first)))) {
+            CompletableFuture<Void> earlier = CompletableFuture.runAsync(() -> submitUpkeep(term));
+            lost.awaitReached();
+            // The second proposer sleeps only once its own slot has landed.
+            cluster.clock.onNextSleepOf(Duration.ofMillis(1), () -> {
+                assertThat(cluster.objects(Log.nameOf(first + 1))).hasSize(1);
+                succeed();
+                lost.resume();
+                assertThatThrownBy(earlier::join).hasCauseInstanceOf(NotSequencerException.class);
+            });
+
+            assertThatThrownBy(() -> submitUpkeep(term)).isInstanceOf(NotSequencerException.class);
+        }
+    }
+
+    @Test
+    void aDeposedSequencerPassesNoRefusalOn() {
+        Sequencer term = sequencer.table().log().leadership().sequencer();
+        succeed();
+
+        assertThatThrownBy(() -> term.submit(draft -> {
+                    throw LedgerlineException.conflict("It rests on an old state.", draft.version());
+                }))
+                .isInstanceOf(NotSequencerException.class);
+    }
+
+    @Test
+    void whoeverSawARivalsFenceLastCannotReachBehindTheLeadersFences() {
+        long rivals = first + 3;
+        successor.pauseAt(Kind.CREATE.of("log/"), () -> fenceAsRival(rivals));
+        TableFixture.takeOver(successor.table());
+
+        // Such a process deletes the rival's marker, and leaves the leader's.
+        assertThat(fenceAsRival(rivals + Log.MAX_IN_FLIGHT)).isFalse();
+        successor.append(1);
+        cluster.assertDurable();
+    }
+
+    @Test
+    void aTermThatNeverLedGetsNoWordFromAnEarlierTermOfItsProcess() {
+        successor.pauseAt(Kind.CREATE.of("log/"), () -> {
+            follower.table().log().log().createMarker(RIVAL);
+            fenceAsRival(first);
+            follower.assertCurrent();
+        });
+        succeed();
+
+        follower.assertCurrent();
+    }
+
+    @Test
+    void lateFencesThatFillAWholeGapOfCleanupAreNotTakenForTheLog() {
+        sequencer.outliveRetention();
+        for (long freed = first; freed < sequencer.table().log().log().floor(); freed++) {
+            assertThat(fenceAsRival(freed)).isTrue();
+        }
+        // Only the number, so that the follower reads the slots from the store.
+        follower.feedLink = delivery -> Arrays.copyOf(delivery.arrive(), Long.BYTES);
+
+        follower.assertCurrent();
+    }
+
+    /** Release 0.1 reads format 1 alone, and would take over without deleting the marker. */
+    @Test
+    void everyFenceHasAFormatThatACoordinatorWithoutMarkersRefuses() {
+        succeed();
+
+        int formatOffset = "LDGRS".length();
+        assertThat(cluster.objects("log/"))
+                .allMatch(name -> cluster.store.objects().read(name)[formatOffset] > 1);
+    }
+
+    @Test
+    void aSequencerOfAnOlderFormatIsDeposedByTheFirstWriteThoughItAnswers() {
+        Log log = new Log(sequencer.table().log().storage());
+        log.deleteMarker(start.sequencer().term());
+        log.fill(slotOf(first, new Entry.Fence(RIVAL, "released", false, false, 0)));
+        successor.link = delivery -> fail("It cannot read a forwarded request.");
+
+        successor.append(1);
+
+        assertThat(successor.table().describe(At.newest()).sequencer()).isEqualTo("successor");
+    }
+
+    private void succeed() {
+        TableFixture.takeOver(successor.table());
+        successor.append(1);
+    }
+
+    private void commitLater(Cluster.Node node) {
+        cluster.clock.advance(Duration.ofSeconds(1));
+        Edit edit = Edit.add("file-" + (cluster.model.version() + 1), 1);
+        assertThat(sendUnread(node, edit, CommitOptions.NONE)).isEqualTo(cluster.model.apply(edit));
+    }
+
+    /** With no read before it, by which a sequencer would learn that its marker is gone. */
+    private static long sendUnread(Cluster.Node node, Edit edit, CommitOptions options) {
+        byte[] lines = edit.jsonLines(true);
+        return node.table().commitLines(lines, lines.length, options).version();
+    }
+
+    private long versionAt(Instant time) {
+        return follower.table().describe(At.timestamp(time)).version();
+    }
+
+    /** The sequencer dies with a slot of upkeep that never lands, and {@code behindIt} slots of one commit each. */
+    private void crashWithInFlight(long slot, int behindIt) {
+        Sequencer term = sequencer.table().log().leadership().sequencer();
+        cluster.clock.advance(Duration.ofSeconds(1));
+        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(slot)), () -> {
+            sendInVain(behindIt);
+            sequencer.store.crash();
+        });
+        assertThatThrownBy(() -> submitUpkeep(term)).isInstanceOf(SimulatedCrash.class);
+    }
+
+    private void sendInVain(int commits) {
+        for (int i = 0; i < commits; i++) {
+            Edit edit = Edit.add("void-" + i, 1);
+            assertRefused(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    () -> sendUnread(sequencer, edit, CommitOptions.NONE.withAuthor("void")));
+        }
+    }
+
+    private static void submitUpkeep(Sequencer term) {
+        term.submit(draft -> List.of(new Entry.FilesRewritten(List.of(), List.of(), List.of())));
+    }
+
+    /** One of the fences of a second term of the sequencer's process, whose others are lost. */
+    private boolean fenceAsRival(long slot) {
+        return new Log(follower.table().log().storage())
+                .fill(slotOf(slot, new Entry.Fence(RIVAL, "sequencer", true, true)));
+    }
+
+    private Slot slotOf(long number, Entry.Fence fence) {
+        int unconfirmed = (int) Math.min(number - first, Log.MAX_IN_FLIGHT - 1);
+        return new Slot(
+                number,
+                fence.term(),
+                start.version(),
+                start.version(),
+                start.timeMillis(),
+                unconfirmed,
+                List.of(fence));
+    }
+}
