@@ -29,8 +29,9 @@ public enum Envelope {
     /** Not stored: a request or reply between coordinators. */
     MESSAGE('M');
 
+    public static final byte FORMAT_VERSION = 2;
+
     private static final int MAGIC = 0x4C444752;
-    private static final byte FORMAT_VERSION = 2;
 
     /** Version 2 only adds components, so one decoder reads both. */
     private static final byte OLDEST_FORMAT_VERSION = 1;

@@ -3,6 +3,7 @@ package dev.ledgerline.core.log;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.LiveRun;
@@ -22,8 +23,14 @@ public sealed interface Entry {
      *
      * @param marked whether the term has a marker, by which reads can take the sequencer's word for the end of the log
      * @param wide whether this term or an earlier one may have several slots in flight, so that a takeover fences as many
+     * @param format the newest format that its process reads, or 0 if that is format 1
      */
-    record Fence(long term, String address, boolean marked, boolean wide) implements Entry {}
+    record Fence(long term, String address, boolean marked, boolean wide, int format) implements Entry {
+        /** A fence of this process. */
+        public Fence(long term, String address, boolean marked, boolean wide) {
+            this(term, address, marked, wide, Envelope.FORMAT_VERSION);
+        }
+    }
 
     /** The sequencer stopped, and the next one need not wait for it. */
     record Resigned() implements Entry {}

@@ -240,7 +240,10 @@ final class Router {
         Pending<Request.Answer> deliver(TableState state) {
             Entry.Fence sequencer = state.sequencer();
             if (!head.leads(state)) {
-                if (sequencer != null && canCall(sequencer.address())) {
+                // One of an older format could not read the request, and the fence shuts it out for good.
+                if (sequencer != null
+                        && canCall(sequencer.address())
+                        && sequencer.format() >= Envelope.FORMAT_VERSION) {
                     return forward(sequencer);
                 }
                 takeOver(state);
