@@ -5,13 +5,15 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.snapshot.Storage;
+import java.util.HexFormat;
 import java.util.function.ObjLongConsumer;
 
 /** The entries of one name's log, as their slots become durable. */
 final class DurableLog {
     private final World world;
     private final String folder;
-    private boolean marked;
+    private String markerName;
+    private boolean followsFence;
     private long term;
     private long nextSlot;
     private String nextSlotName;
@@ -29,8 +31,9 @@ final class DurableLog {
         }
         Slot slot = Envelope.SLOT.read(world.store.objects(), nextSlotName, Slot.class);
         if (slot.entries().get(0) instanceof Entry.Fence fence) {
+            countRace(slot);
             term = fence.term();
-            marked = fence.marked();
+            markerName = fence.marked() ? folder + "terms/" + HexFormat.of().toHexDigits(term) : null;
         }
         if (slot.term() != term) {
             world.truth.count("void slot");
@@ -40,12 +43,19 @@ final class DurableLog {
             }
             slot.entries().forEach(entry -> reader.accept(entry, nextSlot));
         }
+        followsFence = slot.isFence();
         nextSlotName = folder + Log.nameOf(++nextSlot);
         return true;
     }
 
-    /** Whether the term of the last slot has a marker. */
+    private void countRace(Slot fence) {
+        if (fence.term() != term && fence.unconfirmed() > 0) {
+            world.truth.count(followsFence ? "fence among a rival's" : "fence behind a won slot");
+        }
+    }
+
+    /** Whether the store still holds the marker of the last slot's term. */
     boolean isMarked() {
-        return marked;
+        return markerName != null && world.store.objects().size(markerName) >= 0;
     }
 }

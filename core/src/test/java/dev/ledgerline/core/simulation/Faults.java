@@ -18,6 +18,7 @@ final class Faults {
     private final Random random;
     private final Scheduler scheduler;
     private final Map<Machine, Long> cutOffUntilNanos = new HashMap<>();
+    private Runnable whileSlotIsHeldUp = () -> {};
     private boolean active;
 
     Faults(World world) {
@@ -52,6 +53,24 @@ final class Faults {
             return pause();
         }
         return Duration.ofNanos(random.nextInt(world.chance(3) ? 30_000_000 : 1_500_000));
+    }
+
+    /** Slots that are in flight together overtake each other, and their replies do so too. */
+    Duration latency(StoreStep step) {
+        boolean isSlow = active
+                && world.scenario.slotMillis() > 0
+                && (Kind.CREATE.of("/log/").test(step)
+                        || Kind.CREATED.of("/log/").test(step));
+        boolean isHeldUp = isSlow && world.chance(10);
+        if (isHeldUp && step.kind() == Kind.CREATE) {
+            whileSlotIsHeldUp.run();
+        }
+        int mostMillis = world.scenario.slotMillis() * (isHeldUp ? 8 : 1);
+        return latency(step.isWrite()).plusMillis(isSlow ? random.nextInt(mostMillis) : 0);
+    }
+
+    void whileSlotIsHeldUp(Runnable action) {
+        whileSlotIsHeldUp = action;
     }
 
     boolean strikes() {

@@ -125,6 +125,7 @@ final class Referee {
                                     view.version(), TableFixture.plan(ledger, view, Condition.ALL, KeyRange.ALL)));
             truth.count("plan served");
             judge(promise -> promise.served(read, plan.version(), plan.files()));
+            truth.reveal(plan.version());
             return plan.version();
         } catch (LedgerlineException e) {
             judge(promise -> promise.refused(read, e));

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param askingPercent the share of coordinators to which the store is remote, so that they ask the sequencer
  * @param paths how many different paths the writers draw from
  * @param stepFaultsPerMille the share of store steps and messages that fail or stall
+ * @param slotMillis how long the create of a slot takes while faults rage. If not 0, writers also come in bursts
  * @param maxSkew how far a machine's clock may be from the true time
  */
 record Scenario(
@@ -23,6 +24,7 @@ record Scenario(
         TableDefinition table,
         int paths,
         int stepFaultsPerMille,
+        int slotMillis,
         Duration maxSkew,
         Set<Fault> faults) {
     enum Fault {
@@ -52,6 +54,7 @@ record Scenario(
                 table,
                 oneOf(random, 12, 60, 60, 1500),
                 oneOf(random, 0, 3, 10, 30),
+                oneOf(random, 0, 0, 0, 20, 80),
                 Duration.ofSeconds(oneOf(random, 0, 0, 2, 2, 2400)),
                 faults);
     }

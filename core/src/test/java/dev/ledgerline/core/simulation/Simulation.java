@@ -47,8 +47,10 @@ final class Simulation {
             world.network.start("coordinator" + i);
         }
         Machine inspector = new Machine(world, "inspector");
-        assertThat(world.network.request(inspector, ledger -> ledger.create(TableFixture.NAME, world.scenario.table())))
-                .isPresent();
+        String id = world.network
+                .request(inspector, ledger -> ledger.create(TableFixture.NAME, world.scenario.table())
+                        .id())
+                .orElseThrow();
         Merging merging = new Merging(world);
         startClients("writer", 3, 350, Client::commit);
         startClients("reader", 2, 500, Client::read);
@@ -59,6 +61,10 @@ final class Simulation {
         startClients("worker", 2, 700, merging::work);
         if (world.chance(REUSING_PERCENT)) {
             startClients("latecomer", 3, 400, new LateCopies(world)::step);
+        }
+        if (world.scenario.slotMillis() > 0) {
+            Contention contention = new Contention(world, id);
+            startClients("crowd", 1, 1500, contention::burst);
         }
         world.faults.rage(Duration.ofSeconds(world.chance(5) ? 90 : 25));
         loaded = false;

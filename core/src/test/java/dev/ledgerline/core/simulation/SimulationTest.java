@@ -37,7 +37,9 @@ class SimulationTest {
                     .containsKeys("VERSION_EXPIRED", "merge committed", "task leased", "data file deleted")
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
-                    .containsKeys("overlapping slot");
+                    .containsKeys("marker lost", "outsider served");
+            assertThat(List.of("overlapping slot", "void slot", "fence among a rival's", "fence behind a won slot"))
+                    .allSatisfy(event -> assertThat(counts.get(event)).as(event).isGreaterThan(10));
             assertThat(Generations.Kind.values())
                     .allSatisfy(kind -> assertThat(counts).containsKey("late " + kind + " after a drop"));
         }

@@ -56,8 +56,8 @@ final class Truth {
     }
 
     /**
-     * No answer to a request that is sent now may be older. A slot counts from when it is durable, unless its term has a
-     * marker: then it counts from when any process could serve it.
+     * No answer to a request that is sent now may be older. A slot counts from when it is durable, unless its term's marker
+     * is still in the store: then it counts from when any process holds it or has answered with it.
      */
     long revealedVersion() {
         return revealedVersion;
@@ -71,11 +71,11 @@ final class Truth {
 
     /** Takes in the slots that have become durable, and shows each new version to {@code judge} before it applies. */
     void follow(Consumer<Version> judge) {
-        while (log.advance((entry, slot) -> take(entry, slot, judge))) {
+        do {
             if (!log.isMarked()) {
                 reveal(model.version());
             }
-        }
+        } while (log.advance((entry, slot) -> take(entry, slot, judge)));
     }
 
     private void take(Entry entry, long slot, Consumer<Version> judge) {

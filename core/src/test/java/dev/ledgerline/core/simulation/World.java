@@ -54,11 +54,15 @@ final class World implements AutoCloseable {
     Resources resources(Platform platform, String address) {
         LocalDisk disk = disks.computeIfAbsent(
                 address.startsWith("coordinator") ? address : "", unused -> LocalDisk.temporary(1 << 30));
-        return Resources.of(platform, Cores.inline(), HEAP_BYTES, disk);
+        return Resources.of(
+                platform,
+                platform instanceof Machine ? new SimulatedCores(platform) : Cores.inline(),
+                HEAP_BYTES,
+                disk);
     }
 
     void takeStep(Machine machine, StoreStep step) {
-        scheduler.await(faults.latency(step.isWrite()), step);
+        scheduler.await(faults.latency(step), step);
         faults.strike(machine, step);
         referee.before(step);
     }
