@@ -6,6 +6,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.FaultyStore;
@@ -137,8 +138,13 @@ class ThreadedPipelineTest {
             }
 
             @Override
-            public byte[] call(String address, String table, byte[] request) {
-                return ledgers.get(Integer.parseInt(address)).receive(table, request);
+            public Pending<byte[]> call(String address, String table, byte[] request) {
+                Pending<byte[]> received =
+                        ledgers.get(Integer.parseInt(address)).receive(table, request);
+                CompletableFuture<byte[]> reply = received.smooth()
+                        .thenCompose(isSmooth -> CompletableFuture.supplyAsync(
+                                received::finish, isSmooth ? Runnable::run : Platform.system()::start));
+                return new Pending<>(reply.thenApply(arrived -> true), reply::join);
             }
 
             @Override
