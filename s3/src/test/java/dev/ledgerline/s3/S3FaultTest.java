@@ -82,6 +82,16 @@ class S3FaultTest {
     }
 
     @Test
+    void aDeleteThatIsForbiddenSaysSo() {
+        store.create("marker", text("x"));
+        relay.script(error(403, "AccessDenied"));
+
+        assertThatThrownBy(() -> store.delete(List.of("marker")))
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.isDenied()).isTrue());
+    }
+
+    @Test
     void conflictsThrottlingAndStallsDecideNothing() {
         relay.script(error(409, "ConditionalRequestConflict"), error(503, "SlowDown"), STALL);
 

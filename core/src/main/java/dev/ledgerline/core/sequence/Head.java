@@ -298,7 +298,7 @@ public final class Head {
         try {
             marker.revoke(found.sequencer());
         } catch (StoreException e) {
-            if (isCoordinator) {
+            if (isCoordinator || !e.isDenied()) {
                 throw e;
             }
             LOG.debug("Reading a version that coordinators may serve only later: {}", e.detail());

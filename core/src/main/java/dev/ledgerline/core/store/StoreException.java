@@ -40,6 +40,11 @@ public final class StoreException extends LedgerlineException {
                 location + " was deleted while it was being created, so its writer is unknown. Try again.");
     }
 
+    /** Whether an S3 server has refused this process the right to make the call. */
+    public boolean isDenied() {
+        return detail().contains("Status Code: 403");
+    }
+
     /** Whether the store has no room left, or no quota. */
     boolean isFull() {
         return FULL.matcher(detail()).find();

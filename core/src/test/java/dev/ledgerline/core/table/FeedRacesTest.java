@@ -8,6 +8,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.store.SimulatedCrash;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
@@ -134,13 +135,20 @@ class FeedRacesTest {
     @Test
     void aCommandReadsAStoreInWhichItMayNotDeleteButACoordinatorDoesNot() {
         Cluster.Node command = cluster.start();
-        command.store.failAlways(Kind.DELETE.of(""));
+        command.store.onEveryStep(FeedRacesTest::denyDeletes);
         assertThat(command.version()).isEqualTo(1);
 
         sequencer.append(1);
         follower.feedLink = delivery -> new byte[0];
-        follower.store.failAlways(Kind.DELETE.of(""));
-        Refusals.assertRefused(ErrorCode.BUSY, follower::version);
+        follower.store.onEveryStep(FeedRacesTest::denyDeletes);
+        assertRefused(ErrorCode.BUSY, follower::version);
+    }
+
+    @Test
+    void aCommandWhoseDeleteMerelyFailsServesNoUnconfirmedSlot() {
+        Cluster.Node command = cluster.start();
+        command.store.failAlways(Kind.DELETE.of(""));
+        assertRefused(ErrorCode.BUSY, command::version);
     }
 
     @Test
@@ -268,6 +276,12 @@ class FeedRacesTest {
 
         follower.assertCurrent();
         sequencer.assertCurrent();
+    }
+
+    private static void denyDeletes(StoreStep step) {
+        if (step.kind() == Kind.DELETE) {
+            throw new StoreException("Access Denied (Service: S3, Status Code: 403)");
+        }
     }
 
     /** {@code reader} runs while the sequencer's next slot has landed without its knowing. */
