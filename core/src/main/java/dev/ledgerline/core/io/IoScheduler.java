@@ -45,6 +45,10 @@ public final class IoScheduler {
     private final Platform platform;
     private final Connections connections;
     private final HedgeBudget hedgeBudget;
+
+    /** Every commit in flight waits for a late slot, so no crowd of reads may spend what would resend it. */
+    private final HedgeBudget slotHedgeBudget;
+
     private final ByteBudget byteBudget;
     private final Map<Kind, Latencies> ofLog = new EnumMap<>(Kind.class);
     private final Map<Kind, Latencies> ofForeground = new EnumMap<>(Kind.class);
@@ -55,6 +59,7 @@ public final class IoScheduler {
         this.platform = platform;
         this.connections = new Connections(platform);
         this.hedgeBudget = new HedgeBudget(platform);
+        this.slotHedgeBudget = new HedgeBudget(platform);
         this.byteBudget = new ByteBudget(platform);
         for (Kind kind : Kind.values()) {
             ofLog.put(kind, new Latencies());
@@ -130,6 +135,7 @@ public final class IoScheduler {
         private final long bytes;
         private final Supplier<T> call;
         private final Latencies latencies;
+        private final HedgeBudget budget;
         private final Queue<Outcome<T>> outcomes = new ConcurrentLinkedQueue<>();
         private final Semaphore ended = new Semaphore(0);
         private int running;
@@ -139,6 +145,7 @@ public final class IoScheduler {
             this.ioClass = ioClass;
             this.bytes = bytes;
             this.call = call;
+            this.budget = kind == Kind.WRITE ? slotHedgeBudget : hedgeBudget;
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
         }
 
@@ -165,7 +172,7 @@ public final class IoScheduler {
         }
 
         private void hedgeIfAffordable() {
-            if (hedgeBudget.trySpend() && connections.tryTake(ioClass)) {
+            if (budget.trySpend() && connections.tryTake(ioClass)) {
                 hedged++;
                 hedges.increment();
                 send();
@@ -201,7 +208,7 @@ public final class IoScheduler {
         }
 
         private void answeredIn(long nanos) {
-            hedgeBudget.earn();
+            budget.earn();
             boolean slowly = (bytes <= SMALL_BYTES || ioClass != IoClass.LOG) && latencies.add(nanos);
             if (ioClass == IoClass.LOG) {
                 byteBudget.logAnswered(slowly);
