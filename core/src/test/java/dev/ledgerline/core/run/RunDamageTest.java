@@ -133,7 +133,8 @@ class RunDamageTest {
             try {
                 assertSameRows(few, Row.readAll(verified(flipped)));
             } catch (LedgerlineException refusal) {
-                assertEquals(bit > 0 && bit < Byte.SIZE ? ErrorCode.INTERNAL : ErrorCode.CORRUPT, refusal.code());
+                boolean seemsNewer = Byte.toUnsignedInt(flipped[0]) > intact[0];
+                assertEquals(seemsNewer ? ErrorCode.INTERNAL : ErrorCode.CORRUPT, refusal.code());
             }
         }
         for (int length = 0; length < intact.length; length++) {
