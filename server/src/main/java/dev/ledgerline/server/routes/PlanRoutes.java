@@ -68,11 +68,11 @@ record PlanRoutes(Tables tables, Admission lanes) {
         });
     }
 
-    /** Plans on the same columns are slow together, as they are while an index is built. So are those that replay. */
+    /** Plans on the same columns are slow together, as they are while an index is built. So are all that replay. */
     private void enqueue(Exchange exchange, PlanRequest request) {
         String where = Objects.requireNonNullElse(request.where(), "");
-        exchange.setKind((request.at().isNewest() ? "newest" : "older")
-                + ConditionWords.of(where).hashCode());
+        exchange.setKind(
+                request.at().isNewest() ? "newest" + ConditionWords.of(where).hashCode() : "older");
         boolean split = request.from() != null || request.to() != null;
         Lane usual = split ? lanes.tasks() : lanes.reads();
         exchange.runIn(RequestBody.isLong(where.length()) ? lanes.heavy() : usual, () -> plan(exchange, request));
