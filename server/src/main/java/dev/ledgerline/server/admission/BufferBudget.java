@@ -32,6 +32,10 @@ public final class BufferBudget {
         return usedBytes() > capacityBytes / 4;
     }
 
+    private long sharedBytes() {
+        return capacityBytes / 4 * 3;
+    }
+
     /** An empty account. */
     public Account open(Evictable holder) {
         return new Account(holder);
@@ -51,7 +55,7 @@ public final class BufferBudget {
             while (true) {
                 Account stalled;
                 synchronized (BufferBudget.this) {
-                    long limit = bytes + more <= SMALL_ACCOUNT_BYTES ? capacityBytes : capacityBytes / 4 * 3;
+                    long limit = bytes + more <= SMALL_ACCOUNT_BYTES ? capacityBytes : sharedBytes();
                     if (usedBytes + more <= limit) {
                         add(more);
                         return true;
@@ -63,6 +67,17 @@ public final class BufferBudget {
                     stalled.close();
                 }
                 stalled.holder.cutOff();
+            }
+        }
+
+        /** For work that can do without: it takes nobody's bytes, and none of those kept for small accounts. */
+        public boolean tryChargeSpare(long more) {
+            synchronized (BufferBudget.this) {
+                boolean fits = usedBytes + more <= sharedBytes();
+                if (fits) {
+                    add(more);
+                }
+                return fits;
             }
         }
 

@@ -35,6 +35,7 @@ public final class Lane {
     private final LongSupplier nanoClock;
 
     private final FairQueue<Waiter> waiting = new FairQueue<>();
+    private final FairQueue<Waiter> returning = new FairQueue<>();
     private final OverloadDetector overload;
     private final Set<Place> taken = new HashSet<>();
     private final Map<String, Integer> takenByTable = new HashMap<>();
@@ -85,7 +86,7 @@ public final class Lane {
     }
 
     public synchronized int waiting() {
-        return waiting.size();
+        return waiting.size() + returning.size();
     }
 
     public synchronized boolean isOverloaded() {
@@ -110,12 +111,24 @@ public final class Lane {
 
     /** Hands a place to {@code admitted}, now or later, or refuses the caller. {@code admitted} must not block. */
     public void enter(Caller caller, Consumer<Place> admitted) {
+        enter(waiting, caller, admitted);
+    }
+
+    /**
+     * Like {@link #enter}, for work that has begun. It goes ahead of new work and is not shed, so that a backlog further
+     * on holds new work back in this queue. The caller bounds how many there are.
+     */
+    public void reenter(Caller caller, Consumer<Place> admitted) {
+        enter(returning, caller, admitted);
+    }
+
+    private void enter(FairQueue<Waiter> queue, Caller caller, Consumer<Place> admitted) {
         Place place;
         Waiter shed = null;
         synchronized (this) {
             place = tryEnter(caller);
             if (place == null) {
-                waiting.add(
+                queue.add(
                         caller.table(),
                         caller.client() + " " + caller.kind(),
                         new Waiter(caller, admitted, nanoClock.getAsLong()));
@@ -137,6 +150,7 @@ public final class Lane {
         long now = nanoClock.getAsLong();
         Duration limit;
         List<Waiter> overdue;
+        List<Waiter> overdueReturns;
         Set<Place> holders;
         int wanted;
         synchronized (this) {
@@ -144,10 +158,12 @@ public final class Lane {
             limit = overload.isOverloaded() ? maxWaitInOverload : maxWait;
             overdue = waiting.removeOverdue(waiter -> now - waiter.sinceNanos > limit.toNanos());
             noteLost(overdue.size());
-            wanted = waiting.size();
+            overdueReturns = returning.removeOverdue(waiter -> now - waiter.sinceNanos > maxWait.toNanos());
+            wanted = waiting();
             holders = wanted == 0 ? Set.of() : new HashSet<>(taken);
         }
-        overdue.forEach(waiter -> refuse(waiter, "this request waited " + limit.toSeconds() + " s"));
+        refuseAfter(limit, overdue);
+        refuseAfter(maxWait, overdueReturns);
         for (Place stalled;
                 wanted > 0 && (stalled = SlowClientPolicy.worst(holders, place -> place.caller)) != null;
                 wanted--) {
@@ -166,6 +182,10 @@ public final class Lane {
         if (waiting.size() == 0) {
             overload.noteEmptyQueue();
         }
+    }
+
+    private void refuseAfter(Duration wait, List<Waiter> waiters) {
+        waiters.forEach(waiter -> refuse(waiter, "this request waited " + wait.toSeconds() + " s"));
     }
 
     private void refuse(Waiter waiter, String cause) {
@@ -197,18 +217,27 @@ public final class Lane {
             takenByKind.computeIfPresent(place.kind, (kind, count) -> count == 1 ? null : count - 1);
             while (taken.size() < places) {
                 // Stalled clients come in crowds, and each would cost all behind it the grace period again.
-                boolean newest = place.wasCutOff || overload.isOverloaded();
-                Waiter next = waiting.poll(waiter -> hasRoomFor(waiter.caller), newest);
+                Waiter next = poll(place.wasCutOff || overload.isOverloaded());
                 if (next == null) {
                     break;
                 }
                 Place granted = take(next.caller);
-                overload.noteAdmitted();
                 admissions.add(() -> next.admitted.accept(granted));
             }
             endOverloadIfEmpty();
         }
         admissions.forEach(Runnable::run);
+    }
+
+    private @Nullable Waiter poll(boolean newest) {
+        Waiter next = returning.poll(waiter -> hasRoomFor(waiter.caller), false);
+        if (next == null) {
+            next = waiting.poll(waiter -> hasRoomFor(waiter.caller), newest);
+            if (next != null) {
+                overload.noteAdmitted();
+            }
+        }
+        return next;
     }
 
     /** The right to run. Closing it again does nothing. */

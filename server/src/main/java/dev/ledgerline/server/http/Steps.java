@@ -166,7 +166,7 @@ public final class Steps {
     public <T> void await(Pending<T> write, int bodyBytes, Lane lane, Consumer<T> then) {
         Runnable finish = () -> then.accept(write.finish());
         BufferBudget.Account memory = exchange.own(exchange.admission().bodies().open(exchange));
-        if (write.smooth().isDone() || !memory.tryCharge(WAITING_WRITE_BYTES + bodyBytes / 2)) {
+        if (write.smooth().isDone() || !memory.tryChargeSpare(WAITING_WRITE_BYTES + bodyBytes / 2)) {
             finish.run();
             return;
         }
@@ -178,7 +178,7 @@ public final class Steps {
                     if (smooth) {
                         exchange.attempt(finish);
                     } else {
-                        lane.enter(
+                        lane.reenter(
                                 new BegunWrite(exchange, finish),
                                 place -> exchange.resume(() -> {
                                     try (place) {

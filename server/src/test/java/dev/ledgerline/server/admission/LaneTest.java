@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class LaneTest {
@@ -134,6 +135,22 @@ class LaneTest {
     }
 
     @Test
+    void workThatHasBegunGoesFirstAndIsNotShed() {
+        Lane lane = shedding(1);
+        enter(lane, "a x running", "a x old");
+        for (String request : List.of("a x begun0", "a x begun1")) {
+            lane.reenter(new Fake(request, Duration.ZERO), admit(request));
+        }
+        abandon(lane, OverloadDetector.LOSSES_TO_BEGIN);
+        pass(lane, Duration.ofMillis(1_100));
+        enter(lane, "a x new");
+        leaveAll();
+
+        assertThat(refused).containsExactly("a x old");
+        assertThat(admitted).containsExactly("a x running", "a x begun0", "a x begun1", "a x new");
+    }
+
+    @Test
     void theLongestStalledClientIsCutOffOnlyWhenAnotherWaits() {
         Lane lane = new Lane("test", 3, 100, FOR_EVER);
         lane.enter(new Fake("a brief 0", Duration.ofSeconds(1)), places::add);
@@ -192,11 +209,15 @@ class LaneTest {
     /** Each request is a table, a client and a number. */
     private void enter(Lane lane, String... requests) {
         for (String request : requests) {
-            lane.enter(new Fake(request, Duration.ZERO), place -> {
-                admitted.add(request);
-                places.add(place);
-            });
+            lane.enter(new Fake(request, Duration.ZERO), admit(request));
         }
+    }
+
+    private Consumer<Lane.Place> admit(String request) {
+        return place -> {
+            admitted.add(request);
+            places.add(place);
+        };
     }
 
     private void leaveAll() {
