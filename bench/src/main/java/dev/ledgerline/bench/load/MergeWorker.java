@@ -1,6 +1,7 @@
 package dev.ledgerline.bench.load;
 
 import dev.ledgerline.api.MergeInfo;
+import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.history.RequestClass;
 import dev.ledgerline.bench.model.ActionText;
 import dev.ledgerline.bench.model.FileNames;
@@ -15,7 +16,9 @@ import dev.ledgerline.client.Plan;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.Spill;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -32,15 +35,17 @@ final class MergeWorker {
     private static final int FILES_PER_PIECE = 32;
     private static final int REHEARSED_FILES = 5_000;
 
-    /** A task keeps its turn while its runs are sent, which on a distant store is most of its time. */
-    private static final int TASKS_PER_CORE_ON_S3 = 4;
-
     private final Session session;
     private final FileNames names;
     private final @Nullable Runs runs;
     private final Semaphore cores;
     /** By the merge's slot. A generator keeps its buffers from task to task. */
-    private final Map<Long, Queue<RunGenerator>> idleGenerators = new ConcurrentHashMap<>();
+    private final Map<Long, Queue<Writer>> idleWriters = new ConcurrentHashMap<>();
+
+    /** Writes runs to the local disk, so that a task holds no core while they are sent. The disk's owner closes the spill. */
+    private record Writer(RunGenerator generator, Spill spill) {}
+
+    private record Written(Change change, Spill spill) {}
 
     /** @param runs where results are written; without it they are uploaded as JSON */
     MergeWorker(Session session, @Nullable Runs runs) {
@@ -50,8 +55,7 @@ final class MergeWorker {
         // Real workers have machines of their own. Here they must leave cores for any threads that time requests.
         int all = Runtime.getRuntime().availableProcessors();
         int usable = session.settings().duration().isZero() ? all : Math.max(1, all * 2 / 3);
-        boolean waitsForStore = runs != null && session.location().contains("://");
-        this.cores = new Semaphore(usable * (waitsForStore ? TASKS_PER_CORE_ON_S3 : 1));
+        this.cores = new Semaphore(usable);
     }
 
     /** Writes a result to the local disk and calls the store, so that the first task meets no cold code. */
@@ -59,10 +63,9 @@ final class MergeWorker {
         if (runs == null) {
             return;
         }
-        try (Spill nowhere = runs.resources().disk().newSpill()) {
-            RunGenerator generator =
-                    new RunGenerator(session.model(), new Runs(nowhere, runs.resources()), 0, rows -> {});
-            generator.adds(PathOrder.sorted(LongStream.range(0, REHEARSED_FILES).toArray(), names));
+        Writer writer = newWriter(runs, 0);
+        try (Spill unused = writer.spill) {
+            write(writer.generator, LongStream.range(0, REHEARSED_FILES).toArray());
         }
         runs.store().read("absent");
     }
@@ -78,7 +81,7 @@ final class MergeWorker {
                 version = plan.version();
                 files = onACore(() -> read(plan, planned));
             }
-            client.putResult(task, runs == null ? upload(files) : onACore(() -> writeRuns(files, runs, merge.slot())));
+            client.putResult(task, runs == null ? upload(files) : store(files, runs, merge.slot()));
             return Answer.now(version, planned.build());
         });
     }
@@ -92,18 +95,37 @@ final class MergeWorker {
         return numbers.build().toArray();
     }
 
-    private Actions writeRuns(long[] files, Runs target, long slot) {
-        Queue<RunGenerator> idle = idleGenerators.computeIfAbsent(slot, first -> new ConcurrentLinkedQueue<>());
-        RunGenerator generator = Objects.requireNonNullElseGet(
-                idle.poll(), () -> new RunGenerator(session.model(), target, slot, rows -> {}));
+    private Actions store(long[] files, Runs target, long slot) {
+        Written result = onACore(() -> writeRuns(files, target, slot));
+        List<String> objects =
+                result.change.runs().flatMap(run -> run.objectNames().stream()).toList();
+        Threads.forEach("upload", objects.size(), objects.size(), i -> target.store()
+                .create(objects.get(i), ByteBuffer.wrap(Objects.requireNonNull(result.spill.read(objects.get(i))))));
+        result.spill.delete(objects);
+        return Actions.handle(result.change.toBytes());
+    }
+
+    private Writer newWriter(Runs target, long slot) {
+        Spill spill = target.resources().disk().newSpill();
+        return new Writer(
+                new RunGenerator(session.model(), new Runs(spill, target.resources()), slot, rows -> {}), spill);
+    }
+
+    private Written writeRuns(long[] files, Runs target, long slot) {
+        Queue<Writer> idle = idleWriters.computeIfAbsent(slot, first -> new ConcurrentLinkedQueue<>());
+        Writer writer = Objects.requireNonNullElseGet(idle.poll(), () -> newWriter(target, slot));
+        Change change = write(writer.generator, files);
+        idle.add(writer);
+        return new Written(change, writer.spill);
+    }
+
+    private Change write(RunGenerator generator, long[] files) {
         long[] rewritten = Arrays.stream(files).map(FileNumbers::rewritten).toArray();
-        Change change = new Change(
+        return new Change(
                 generator.adds(PathOrder.sorted(rewritten, names)),
                 generator.removes(PathOrder.sorted(files, names)),
                 true,
                 Arrays.stream(files).map(names::sortKey).sum());
-        idle.add(generator);
-        return Actions.handle(change.toBytes());
     }
 
     private Actions upload(long[] files) {

@@ -26,6 +26,8 @@ final class Merges {
     /** After this long without a new result, the first shard takes the other shards' tasks for lost. */
     private static final Duration PATIENCE = Duration.ofSeconds(15);
 
+    private static final int REHEARSALS = 60;
+
     private final Session session;
     private final Fleet fleet;
     private final MergeWorker worker;
@@ -54,6 +56,12 @@ final class Merges {
 
     private void merge(int index) {
         long dueMicros = settings.afterThirds(1).toMillis() * 1_000;
+        // Real workers have been running for hours. Compiling their code takes more processor time than the merge itself.
+        long warmUpMicros = settings.warmUp().toMillis() * 1_000;
+        for (int i = 0; i < REHEARSALS && session.nowMicros() < warmUpMicros * 3 / 4; i++) {
+            worker.rehearse();
+            Threads.sleep(POLL);
+        }
         session.sleepUntil(dueMicros);
         (fleet.leads() ? open(index, dueMicros) : find(index)).ifPresent(merge -> {
             carryOut(index, merge, ownTasks());
