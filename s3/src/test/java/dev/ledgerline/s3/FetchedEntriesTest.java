@@ -8,7 +8,9 @@ import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
 import dev.ledgerline.core.run.Kind;
+import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.PageIn;
+import dev.ledgerline.core.run.Part;
 import dev.ledgerline.core.run.Prefetch;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
@@ -193,16 +195,22 @@ class FetchedEntriesTest {
     }
 
     @Test
-    void aRunFetchedForOneReadingTakesOneRequestAndLeavesOnlyItsPaths() throws IOException {
+    void aSmallRunBringsTheStreamsThatAreAskedForAndNoOthers() throws IOException {
         try (RelayedStore bucket = new RelayedStore(1 << 30)) {
             RunRef ref = write(new Runs(bucket.direct, bucket.resources), 20_000);
             Runs runs = new Runs(bucket.store, bucket.resources);
+            StreamId wanted = StreamId.min(1, Kind.LONG);
 
-            runs.fetchForOneReading(ref).verify();
+            runs.fetchEntries(ref, List.of(wanted));
+
+            int requests = bucket.relay.requests().size();
+            Part part = runs.open(ref).part(0);
+            for (int block = 0; block < part.blockCount(); block++) {
+                new BlockReader().read(part, wanted, block, new LongVector());
+            }
             assertReads(runs.open(ref), 0, 9000, 19_999);
-
-            assertThat(bucket.relay.requests()).hasSize(1);
-            assertThat(bucket.resources.disk().cacheBytes()).isLessThan(ref.bytes() / 4);
+            assertThat(bucket.relay.requests()).hasSize(requests).hasSizeLessThanOrEqualTo(4);
+            assertThat(bucket.resources.disk().cacheBytes()).isLessThan(ref.bytes() / 2);
         }
     }
 

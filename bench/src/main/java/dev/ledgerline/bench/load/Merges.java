@@ -56,7 +56,8 @@ final class Merges {
 
     private void merge(int index) {
         long dueMicros = settings.afterThirds(1).toMillis() * 1_000;
-        // Real workers have been running for hours. Compiling their code takes more processor time than the merge itself.
+        // Real workers have been running for hours. Compiling their code takes more processor time than the merge
+        // itself.
         long warmUpMicros = settings.warmUp().toMillis() * 1_000;
         for (int i = 0; i < REHEARSALS && session.nowMicros() < warmUpMicros * 3 / 4; i++) {
             worker.rehearse();

@@ -25,6 +25,9 @@ public final class Handles {
     /** A merge of the keys of this many runs still fits the smallest memory budget. */
     public static final int MAX_RUNS = 2048;
 
+    /** A task's adds and its removes. */
+    private static final int RUNS_READ_AHEAD = 2;
+
     private Handles() {}
 
     /** Decodes a client's handle, and checks every sum and path of the runs that it names. */
@@ -35,6 +38,7 @@ public final class Handles {
             if (runs.size() > MAX_RUNS) {
                 throw LedgerlineException.tooLarge("A handle names at most " + MAX_RUNS + " runs.");
             }
+            runs.stream().limit(RUNS_READ_AHEAD).forEach(storage.runs()::readAhead);
             for (RunRef run : runs) {
                 if (run.id().bornSlot() > state.slot()) {
                     throw LedgerlineException.badRequest(

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -28,9 +29,9 @@ final class Leases {
         this.activeMillis = nowMillis;
     }
 
-    /** Whether the caller should list the results now. At most one caller a second is told so. */
+    /** Whether the caller should list the results now. At most two callers a second are told so. */
     synchronized boolean shouldList(long nowMillis) {
-        boolean due = nowMillis - listedMillis >= 1000;
+        boolean due = !missing.isEmpty() && nowMillis - listedMillis >= 500;
         listedMillis = due ? nowMillis : listedMillis;
         return due;
     }
@@ -40,6 +41,12 @@ final class Leases {
             missing = tasks;
             activeMillis = nowMillis;
         }
+    }
+
+    /** The tasks that were listed as having a result. */
+    synchronized IntStream finished() {
+        Set<Integer> lacking = Set.copyOf(missing);
+        return IntStream.range(0, grantedMillis.length).filter(task -> !lacking.contains(task));
     }
 
     synchronized Optional<Integer> take(long nowMillis) {

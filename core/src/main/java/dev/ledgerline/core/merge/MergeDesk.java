@@ -17,8 +17,6 @@ import dev.ledgerline.core.scan.HeldCondition;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.snapshot.Findings;
-import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -30,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -121,11 +120,11 @@ public final class MergeDesk {
         });
     }
 
-    /** Findings come from a coordinator that has also made sure that the results share no path. */
-    public long commit(RunId id, @Nullable Findings findings) {
-        TableState state = table.current();
+    public long commit(RunId id) {
+        TableState known = table.head().peek();
+        TableState state = known.merge(id).isPresent() ? known : table.current();
         Optional<Entry.MergeOpened> open = state.merge(id);
-        return open.isPresent() ? watch(open.get()).commit(findings) : requireCommitted(state, id);
+        return open.isPresent() ? watch(open.get()).commit() : requireCommitted(state, id);
     }
 
     /** A task for a worker, as an index into the merge's tasks, or null. */
@@ -147,10 +146,12 @@ public final class MergeDesk {
     }
 
     /**
-     * Keeps each open merge's conflict check near the end of the log, as far as memory allows, so that its commit is quick, and expires idle
-     * ones.
+     * Keeps each open merge's conflict check and look-ups up to date, as far as memory allows, so that its commit is quick.
+     * Expires idle ones.
+     *
+     * @param isAtHand whether a run of a result can be read without asking the store
      */
-    public void tend() {
+    public void tend(Predicate<RunId> isAtHand) {
         TableState state = table.head().peek();
         boolean leads = table.head().leads(state);
         watches.keySet().removeIf(id -> !leads || state.merge(id).isEmpty());
@@ -161,7 +162,7 @@ public final class MergeDesk {
                 LOG.info("Abandoning merge {} of {}, which has been idle for {}", merge.id(), table.name(), MAX_IDLE);
                 abandon(state.id(), merge.id());
             } else {
-                watch.follow();
+                watch.follow(isAtHand);
             }
         }
     }
@@ -196,9 +197,9 @@ public final class MergeDesk {
         private final Leases leases;
         private final Lock checking = table.storage().platform().newLock();
 
-        // Written under the lock. A check is kept between its uses only while the table's checks are within their
-        // bound.
+        // Written under the lock. These are kept between their uses only while the table's are within their bound.
         private volatile @Nullable ReadCheck readCheck;
+        private @Nullable Results results;
         private volatile long checkBytes;
         private long conditionBytes;
 
@@ -214,7 +215,7 @@ public final class MergeDesk {
             }
         }
 
-        void follow() {
+        void follow(Predicate<RunId> isAtHand) {
             if (checking.tryLock()) {
                 whileChecking(() -> {
                     TableState state = table.head().peek();
@@ -223,33 +224,43 @@ public final class MergeDesk {
                     }
                     return withReadCheck(state, check -> {
                         check.advance(state);
+                        takeInResults(isAtHand);
                         return 0;
                     });
                 });
             }
         }
 
-        long commit(@Nullable Findings findings) {
+        /** One merge's damaged result must not keep the others from being tended. Its commit reports it. */
+        private void takeInResults(Predicate<RunId> isAtHand) {
+            try {
+                results().advance(leases.finished(), isAtHand);
+            } catch (LedgerlineException e) {
+                LOG.debug("Leaving the results of merge {} to its commit: {}", merge.id(), e.detail());
+            }
+        }
+
+        private Results results() {
+            results = results == null ? new Results(table, objects, merge.tasks()) : results;
+            return results;
+        }
+
+        long commit() {
             checking.lock();
             return whileChecking(() -> {
                 TableState state = table.current();
                 if (state.merge(merge.id()).isEmpty()) {
                     return requireCommitted(state, merge.id());
                 }
-                Change change = objects.results(merge.tasks(), state.version());
-                Findings usable = findings != null && findings.areFor(change) ? findings : null;
-                if (usable == null) {
-                    objects.requireDistinctPaths(change);
-                } else {
-                    objects.fetch(change.adds());
-                }
+                Results.Whole whole = results().finish(state.version());
                 MergeRequest request = objects.plan().request();
                 CommitOptions options = CommitOptions.NONE
                         .withReadVersion(merge.readVersion())
                         .withOperation(request.operation())
                         .withAuthor(request.author());
+                CommitRequest commit = CommitRequest.ofMerge(state.id(), whole.change(), options, merge.id());
                 return withReadCheck(state, check -> committer
-                        .commit(CommitRequest.ofMerge(state.id(), change, options, merge.id()), check, usable)
+                        .commit(commit, check, whole.findings())
                         .version());
             });
         }
@@ -265,29 +276,36 @@ public final class MergeDesk {
                 }
                 throw e;
             } finally {
+                settle();
                 checking.unlock();
+            }
+        }
+
+        /** Counts what is held, and lets go of it if it is too much. */
+        private void settle() {
+            ReadCheck check = readCheck;
+            if (check != null) {
+                checkBytes = conditionBytes + check.retainedBytes() + (results == null ? 0 : results.retainedBytes());
+            }
+            if (check == null || !mayKeepCheck()) {
+                readCheck = null;
+                results = null;
             }
         }
 
         private long withReadCheck(TableState state, ToLongFunction<ReadCheck> work) {
             ReadCheck kept = readCheck;
             if (kept != null) {
-                return useAndKeep(kept, work);
+                return work.applyAsLong(kept);
             }
             MergePlan plan = objects.plan();
             try (HeldCondition where = planner.parse(plan.request().where(), state.definition())) {
                 conditionBytes = where.retainedBytes();
-                return useAndKeep(
-                        ReadCheck.ofPlan(
-                                table, planner, state, plan.readVersion(), where.condition(), plan.isSerializable()),
-                        work);
+                ReadCheck check = ReadCheck.ofPlan(
+                        table, planner, state, plan.readVersion(), where.condition(), plan.isSerializable());
+                readCheck = check;
+                return work.applyAsLong(check);
             }
-        }
-
-        private long useAndKeep(ReadCheck check, ToLongFunction<ReadCheck> work) {
-            checkBytes = conditionBytes + check.retainedBytes();
-            readCheck = mayKeepCheck() ? check : null;
-            return work.applyAsLong(check);
         }
 
         /** A table's only check is kept whatever its size: without it, a large merge's commit would take seconds more. */

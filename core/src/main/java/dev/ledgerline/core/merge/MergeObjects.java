@@ -2,7 +2,6 @@ package dev.ledgerline.core.merge;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.platform.Cores;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +77,17 @@ public final class MergeObjects {
     }
 
     public Change result(int task) {
-        return require(Envelope.TASK_RESULT, id.objectName(RESULT + task), Change.class);
+        Change result = find(task);
+        if (result == null) {
+            throw CorruptException.missing(id.objectName(RESULT + task));
+        }
+        return result;
+    }
+
+    /** Reads by name, which no cache answers. */
+    @Nullable
+    Change find(int task) {
+        return Envelope.TASK_RESULT.read(storage.store(), id.objectName(RESULT + task), Change.class);
     }
 
     public List<Integer> missingTasks(int tasks) {
@@ -99,42 +107,6 @@ public final class MergeObjects {
                 .toList();
     }
 
-    /** All results, or else the tasks that lack one. Reads them by name, which no cache answers. */
-    public Change results(int tasks, long currentVersion) {
-        @Nullable Change[] results = new Change[tasks];
-        storage.resources()
-                .cores()
-                .forEachBlocking(
-                        tasks,
-                        task -> results[task] =
-                                Envelope.TASK_RESULT.read(storage.store(), id.objectName(RESULT + task), Change.class));
-        List<Integer> missing = IntStream.range(0, tasks)
-                .filter(task -> results[task] == null)
-                .boxed()
-                .toList();
-        if (!missing.isEmpty()) {
-            throw LedgerlineException.conflict(
-                    missing.size() + " of the merge's " + tasks + " tasks have no result yet, such as "
-                            + missing.subList(0, Math.min(10, missing.size())) + ". Nothing was written.",
-                    currentVersion);
-        }
-        return Change.concat(Stream.of(results).map(Objects::requireNonNull).toList());
-    }
-
-    /** Refuses {@code results} as a bad request if two of them name one path. */
-    public void requireDistinctPaths(Change results) {
-        fetch(results.runs().toList());
-        Handles.requireDistinctPaths(storage, results, "The merge");
-    }
-
-    /** Hundreds of runs would otherwise be fetched one after another, as a search meets them. */
-    void fetch(List<RunRef> runs) {
-        if (storage.runs().isCached()) {
-            storage.resources().cores().forEachBlocking(runs.size(), i -> storage.runs()
-                    .fetchEntries(runs.get(i)));
-        }
-    }
-
     /** At most one run, and no large one inline. */
     private List<RunRef> stored(List<RunRef> runs) {
         if (runs.isEmpty()
@@ -149,13 +121,5 @@ public final class MergeObjects {
                 Duplicates.REFUSE,
                 MemoryBudget.Use.COMMIT,
                 Cores.Priority.BULK)));
-    }
-
-    private <T> T require(Envelope kind, String name, Class<T> type) {
-        T value = kind.read(storage.store(), name, type);
-        if (value == null) {
-            throw CorruptException.missing(name);
-        }
-        return value;
     }
 }

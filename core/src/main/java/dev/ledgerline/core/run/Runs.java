@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The runs in one store: a table's {@code _ledgerline} folder, or a spill. Thread-safe. */
@@ -99,7 +100,17 @@ public final class Runs {
      * @return false if there was no room for all of it
      */
     public boolean fetchEntries(RunRef ref) {
-        return fetch(ref, Part::visitAllButBlocks);
+        return fetchEntries(ref, List.of());
+    }
+
+    /** The same, with the blocks of {@code streams} if the run is small. They lie close together, so they come in one round. */
+    public boolean fetchEntries(RunRef ref, List<StreamId> streams) {
+        return fetch(ref, (part, out) -> {
+            part.visitAllButBlocks(out);
+            for (StreamId stream : isSmall(ref) ? streams : List.<StreamId>of()) {
+                IntStream.range(0, part.blockCount()).forEach(block -> part.visitBlock(stream, block, out));
+            }
+        });
     }
 
     /** Like {@link #fetchEntries}, for a run in which searches seldom find anything. */
@@ -107,22 +118,11 @@ public final class Runs {
         return fetch(ref, Part::visitFilters);
     }
 
-    /**
-     * Opens a run whose statistics are about to be read once. One of up to {@link #SMALL_RUN_BYTES} that is not here yet
-     * comes in a single request and is returned in memory, so that only its entries reach the disk.
-     */
-    public Run fetchForOneReading(RunRef ref) {
-        Run stored = open(ref);
-        CachedObject cached =
-                isSmall(ref) && !isKeptWhole(ref) ? stored.object(0).cached() : null;
-        if (cached == null || cached.isKept()) {
-            return stored;
+    /** Begins to fetch all of a run if it is small, which spares its reader the wait for its footer. Returns at once. */
+    public void readAhead(RunRef ref) {
+        if (isSmall(ref)) {
+            open(ref).object(0).prefetch(0, ref.bytes());
         }
-        byte[] whole = cached.readOnce((int) ref.bytes());
-        InlineObject object = new InlineObject(ref.id(), whole);
-        Run run = new Run(ref, part -> object);
-        keep(stored, 0, whole, out -> visit(run, 0, Part::visitAllButBlocks, out));
-        return run;
     }
 
     public static boolean isSmall(RunRef ref) {
@@ -140,13 +140,12 @@ public final class Runs {
         }
         Run run = open(ref);
         if (isKeptWhole(ref)) {
-            return keep(run, 0, null, out -> out.accept(0, ref.bytes()));
+            return keep(run, 0, out -> out.accept(0, ref.bytes()));
         }
         if (run.hasManifest()
                 && !keep(
                         run,
                         Layout.MANIFEST,
-                        null,
                         out -> ref.visitFooter((offset, length) -> out.accept(0, offset + length)))) {
             return false;
         }
@@ -155,7 +154,7 @@ public final class Runs {
         resources.cores().forEachBlocking(Math.min(ref.parts(), PARTS_FETCHED_AT_ONCE), fetcher -> {
             for (int i = next.getAndIncrement(); i < ref.parts() && fits.get(); i = next.getAndIncrement()) {
                 int part = i;
-                fits.compareAndSet(true, keep(run, part, null, out -> visit(run, part, wanted, out)));
+                fits.compareAndSet(true, keep(run, part, out -> visit(run, part, wanted, out)));
             }
         });
         return fits.get();
@@ -166,7 +165,7 @@ public final class Runs {
         run.visitFooter(part, out);
     }
 
-    private boolean keep(Run run, int part, byte @Nullable [] whole, Consumer<Extents.Stretches> stretches) {
+    private boolean keep(Run run, int part, Consumer<Extents.Stretches> stretches) {
         Supplier<List<Span>> spans = () -> {
             List<Span> visited = new ArrayList<>();
             stretches.accept((offset, length) -> visited.add(new Span(offset, length)));
@@ -175,7 +174,7 @@ public final class Runs {
         RunObject object = run.object(part);
         CachedObject cached = object.cached();
         if (cached != null) {
-            return cached.keep(run.ref().id().toString(), spans, whole);
+            return cached.keep(run.ref().id().toString(), spans, null);
         }
         // Reading a range and dropping it leaves it in the page cache.
         byte[] dropped = new byte[(int) Math.min(DROPPED_PIECE_BYTES, run.ref().bytes())];

@@ -12,7 +12,7 @@ public record StreamId(Role role, int column, Kind kind) {
     public static final StreamId NUM_RECORDS = new StreamId(Role.NUM_RECORDS, 0, Kind.LONG);
 
     /** Marks the rows that may hold {@link Contradictions}. A run's writer derives it from the other streams. */
-    static final StreamId SUSPECTS = new StreamId(Role.SUSPECT, 0, Kind.LONG);
+    public static final StreamId SUSPECTS = new StreamId(Role.SUSPECT, 0, Kind.LONG);
 
     private static final Role[] ROLES = Role.values();
     private static final Kind[] KINDS = Kind.values();

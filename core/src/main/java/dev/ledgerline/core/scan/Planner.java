@@ -6,7 +6,9 @@ import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.scan.index.Section;
+import dev.ledgerline.core.scan.interval.FacetStreams;
 import dev.ledgerline.core.store.Resources;
 import java.util.List;
 import java.util.Objects;
@@ -127,10 +129,20 @@ public final class Planner implements AutoCloseable {
      */
     public void prepare(Run newRun, List<MaskedRun> like) {
         if (Section.of(newRun).stream().anyMatch(Section::isWorthIndexing)) {
-            List<Section> sections =
-                    like.stream().flatMap(run -> Section.of(run.run()).stream()).toList();
-            workshop.indexer.prepare(newRun, sections);
+            workshop.indexer.prepare(newRun, sectionsOf(like));
         }
+    }
+
+    /** The streams that {@link #prepare} would read. */
+    public List<StreamId> streamsToPrepare(List<MaskedRun> like) {
+        return workshop.indexer.inUse(sectionsOf(like)).stream()
+                .flatMap(FacetStreams::all)
+                .distinct()
+                .toList();
+    }
+
+    private static List<Section> sectionsOf(List<MaskedRun> runs) {
+        return runs.stream().flatMap(run -> Section.of(run.run()).stream()).toList();
     }
 
     /** Whether indexes are being built in the background. */

@@ -41,7 +41,7 @@ public final class SingleUse {
     /** Gives the runs of a result to that task for good. */
     public static void reserveForTask(Storage storage, Change result, RunId merge, int task) {
         Mark own = new Mark(merge + "/" + task, 0);
-        if (stored(result).stream().anyMatch(run -> !mark(storage, run, own).equals(own))) {
+        if (!markAll(storage, stored(result), own).stream().allMatch(own::equals)) {
             throw used();
         }
     }
@@ -67,12 +67,7 @@ public final class SingleUse {
     /** Marks the runs if that is still to do, and searches the commits up to {@code state}. */
     public void advance(TableState state) {
         if (isNeeded() && checkedVersion < 0) {
-            Queue<Mark> marks = new ConcurrentLinkedQueue<>();
-            Mark own = new Mark(COMMITS, state.version());
-            table.storage()
-                    .resources()
-                    .cores()
-                    .forEachBlocking(runs.size(), i -> marks.add(mark(table.storage(), runs.get(i), own)));
+            Queue<Mark> marks = markAll(table.storage(), runs, new Mark(COMMITS, state.version()));
             used = marks.stream().anyMatch(mark -> !mark.owner().equals(COMMITS));
             checkedVersion = marks.stream().mapToLong(Mark::version).min().orElseThrow();
         }
@@ -103,6 +98,12 @@ public final class SingleUse {
 
     private static LedgerlineException tooOld() {
         return LedgerlineException.busy("Cleanup has passed these runs. Nothing was written. Send the actions again.");
+    }
+
+    private static Queue<Mark> markAll(Storage storage, List<RunId> runs, Mark own) {
+        Queue<Mark> marks = new ConcurrentLinkedQueue<>();
+        storage.resources().cores().forEachBlocking(runs.size(), i -> marks.add(mark(storage, runs.get(i), own)));
+        return marks;
     }
 
     private static Mark mark(Storage storage, RunId run, Mark own) {

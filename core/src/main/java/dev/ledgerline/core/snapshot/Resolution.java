@@ -14,7 +14,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the rows that a change ends: those that it removes, and those that its adds replace. Not thread-safe. */
 public final class Resolution {
-    /** With less memory for commits, adds and removes are looked up one after the other. */
+    /** With less memory for commits, passes over many paths run one after the other. */
     private static final long SIDE_BY_SIDE_BYTES = 32 << 20;
 
     private static final int NAMED_PATHS = 10;
@@ -55,11 +55,7 @@ public final class Resolution {
     /** Does the look-ups in {@code runs}, for {@link #assume} elsewhere. */
     public Findings findIn(List<RunRef> runs) {
         onBoth(paths -> paths.search(runs));
-        return new Findings(
-                change.runs().map(RunRef::id).toList(),
-                runs.stream().map(RunRef::id).toList(),
-                adds.rowsFound(),
-                removes.rowsFound());
+        return new Findings(runs.stream().map(RunRef::id).toList(), adds.rowsFound(), removes.rowsFound());
     }
 
     /** Spares the look-ups that have been done for the same change. */
@@ -68,13 +64,22 @@ public final class Resolution {
         removes.assume(findings.asked(), findings.removes());
     }
 
-    private void onBoth(Consumer<PathSet> work) {
-        List<PathSet> both = List.of(adds, removes);
-        boolean hasRoom = storage.resources().memory().shareBytes(MemoryBudget.Use.COMMIT) >= SIDE_BY_SIDE_BYTES;
-        if (hasRoom && Math.min(adds.size(), removes.size()) > 10_000) {
-            storage.resources().cores().forEachBlocking(2, i -> work.accept(both.get(i)));
+    /** Runs two passes over many paths, at once if there is memory for both. */
+    public static void sideBySide(Storage storage, Runnable one, Runnable other) {
+        List<Runnable> both = List.of(one, other);
+        if (storage.resources().memory().shareBytes(MemoryBudget.Use.COMMIT) >= SIDE_BY_SIDE_BYTES) {
+            storage.resources().cores().forEachBlocking(2, i -> both.get(i).run());
         } else {
-            both.forEach(work);
+            both.forEach(Runnable::run);
+        }
+    }
+
+    private void onBoth(Consumer<PathSet> work) {
+        if (Math.min(adds.size(), removes.size()) > 10_000) {
+            sideBySide(storage, () -> work.accept(adds), () -> work.accept(removes));
+        } else {
+            work.accept(adds);
+            work.accept(removes);
         }
     }
 

@@ -78,15 +78,6 @@ public final class CachedObject {
         }
     }
 
-    /** The first {@code length} bytes, which are not cached for it. */
-    public byte[] readOnce(int length) {
-        byte[] bytes = new byte[length];
-        if (!blocks.readIfHere(0, bytes, 0, length)) {
-            store.read(name, 0, bytes, 0, length);
-        }
-        return bytes;
-    }
-
     /** Begins to fetch a range that is about to be read, and returns at once. */
     public void readAhead(Span span) {
         if (!isKept(span)) {
@@ -108,7 +99,7 @@ public final class CachedObject {
      * Copies some spans to the local disk, on the caller's thread, unless that has been done.
      *
      * @param owner see {@link LocalDisk#hold}
-     * @param wanted ascending and apart, and the same at every call
+     * @param wanted ascending and apart; those of the first call count
      * @param whole the object, if the caller has it at hand
      * @return false if there was no room
      */

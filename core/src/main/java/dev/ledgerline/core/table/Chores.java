@@ -88,7 +88,7 @@ final class Chores {
 
     void tend() {
         ifLeading("merge upkeep", desk -> {
-            desk.merges().tend();
+            desk.merges().tend(keeper::hasResult);
             return true;
         });
     }

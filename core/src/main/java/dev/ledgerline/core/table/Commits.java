@@ -93,7 +93,7 @@ final class Commits {
 
     private Pending<CommitResult> send(TableState state, CommitRequest commit) {
         Change change = commit.change();
-        Indexing.ahead(storage, planner, state, change);
+        Indexing.ahead(storage, planner, state, change.adds());
         boolean isSmall = change.addCount() + change.removeCount() <= URGENT_ACTIONS;
         try (Cores.Urgent unused = isSmall ? storage.resources().cores().urgent() : null) {
             return router.begin(new Request.Commit(commit, scout.ofCommit(change)))

@@ -1,12 +1,12 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.store.CorruptException;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,26 +17,17 @@ final class Indexing {
 
     private Indexing() {}
 
-    static void ahead(Storage storage, Planner planner, TableState state, Change change) {
-        ahead(
-                storage,
-                planner,
-                state,
-                change.adds().stream()
-                        .filter(ref -> !ref.isInline())
-                        .map(storage.runs()::open)
-                        .toList());
-    }
-
-    static void ahead(Storage storage, Planner planner, TableState state, List<Run> runs) {
-        List<MaskedRun> like = runs.isEmpty() ? List.of() : storage.open(state.files());
-        for (Run run : runs) {
-            try {
-                planner.prepare(run, like);
-            } catch (CorruptException e) {
-                // The state may be old. Whoever needs the object deals with its loss.
-                LOG.debug("Not indexing ahead: {}", e.detail());
-            }
+    static void ahead(Storage storage, Planner planner, TableState state, List<RunRef> adds) {
+        List<Run> runs = adds.stream()
+                .filter(ref -> !ref.isInline())
+                .map(storage.runs()::open)
+                .toList();
+        try {
+            List<MaskedRun> like = runs.isEmpty() ? List.of() : storage.open(state.files());
+            runs.forEach(run -> planner.prepare(run, like));
+        } catch (LedgerlineException e) {
+            // The state may be old. Whoever needs the object deals with its loss.
+            LOG.debug("Not indexing ahead: {}", e.detail());
         }
     }
 }

@@ -6,6 +6,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.commit.CommitRequest;
+import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.MergeDesk;
 import dev.ledgerline.core.merge.MergeObjects;
@@ -16,7 +17,6 @@ import dev.ledgerline.core.scan.HeldCondition;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.scan.Splits;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.snapshot.Findings;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -35,15 +35,13 @@ public final class Merges {
     private final Storage storage;
     private final Planner planner;
     private final Router router;
-    private final Scout scout;
     private final Recovery recovery;
 
-    Merges(TableLog table, Planner planner, Scout scout, Router router, Recovery recovery) {
+    Merges(TableLog table, Planner planner, Router router, Recovery recovery) {
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
         this.router = router;
-        this.scout = scout;
         this.recovery = recovery;
     }
 
@@ -66,7 +64,7 @@ public final class Merges {
         if (earlier != null) {
             return get(earlier.toString());
         }
-        MergePlan plan = new MergeObjects(storage, id).writePlan(plan(request));
+        MergePlan plan = new MergeObjects(storage, id).writePlan(plan(state, request));
         int tasks = plan.tasks().size();
         Entry.MergeOpened entry =
                 new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, table.nowMillis());
@@ -77,8 +75,7 @@ public final class Merges {
                 : get(opened.toString());
     }
 
-    private MergePlan plan(MergeRequest request) {
-        TableState head = table.current();
+    private MergePlan plan(TableState head, MergeRequest request) {
         long readVersion = Objects.requireNonNullElse(request.readVersion(), head.version());
         table.versions().requireRetained(head, readVersion);
         try (HeldCondition where = planner.parse(request.where(), head.definition())) {
@@ -125,10 +122,9 @@ public final class Merges {
         return reading(id, task, files -> files);
     }
 
-    /** Like {@link Table#reading}, for the files of a task. */
+    /** Like {@link Table#readingAhead}, for the files of a task. */
     public <T> T reading(String id, int task, Function<MergeTask, T> work) {
-        return recovery.around(() -> {
-            TableState head = table.current();
+        return recovery.around(() -> table.ahead(head -> {
             MergePlan plan =
                     new MergeObjects(storage, requireTask(head, id, task).id()).plan();
             View view = View.of(table.at(head, plan.readVersion()), storage);
@@ -137,7 +133,7 @@ public final class Merges {
                     plan.request().where(),
                     head.definition(),
                     plan.tasks().get(task)));
-        });
+        }));
     }
 
     /** A result's runs carry the merge's own slot, and cleanup spares them for as long as the merge is open. */
@@ -149,27 +145,43 @@ public final class Merges {
 
     /** Hands in a task's result. It is dropped if the task has one already, as it has once the merge is committed. */
     public void putResult(String id, int task, Change result) {
+        putResult(id, task, head -> result);
+    }
+
+    /** The same for the handle of runs that a worker wrote to the store itself, which are checked first. */
+    public void putResult(String id, int task, byte[] handle) {
+        putResult(id, task, head -> Handles.accept(storage, head, handle));
+    }
+
+    private void putResult(String id, int task, Function<TableState, Change> checked) {
         RunId merge = parse(id);
-        TableState head = requireKnown(merge);
-        if (head.merge(merge).isEmpty()) {
+        Change result = recovery.around(() -> table.ahead(head -> {
+                    if (requireKnown(head, merge).merge(merge).isEmpty()) {
+                        return Optional.<Change>empty();
+                    }
+                    requireTask(head, id, task);
+                    return Optional.of(checked.apply(head));
+                }))
+                .orElse(null);
+        if (result == null) {
             return;
         }
-        requireTask(head, id, task);
         if (result.runs().anyMatch(run -> run.id().bornSlot() < merge.bornSlot())) {
             throw LedgerlineException.badRequest(
                     "A result's runs must be written with the merge's slot, " + merge.bornSlot() + ".");
         }
-        Indexing.ahead(storage, planner, head, result);
-        new MergeObjects(storage, merge).writeResult(task, result);
+        // One waits for the store while the other computes.
+        List<Runnable> steps = List.of(
+                () -> Indexing.ahead(storage, planner, table.head().peek(), result.adds()),
+                () -> new MergeObjects(storage, merge).writeResult(task, result));
+        storage.resources().cores().forEachBlocking(steps.size(), i -> steps.get(i)
+                .run());
     }
 
     /** Commits all results as one version. A repeat gives the same version. */
     public long commit(String id) {
-        TableState state = table.current();
-        RunId merge = parse(id);
-        Findings findings =
-                state.merge(merge).map(open -> scout.ofMerge(state, open)).orElse(null);
-        return router.send(new Request.CommitMerge(merge, findings));
+        table.current();
+        return router.send(new Request.CommitMerge(parse(id)));
     }
 
     public void abandon(String id) {
@@ -204,13 +216,14 @@ public final class Merges {
 
     /** The newest state, in which the merge is open or committed. */
     private TableState requireKnown(RunId merge) {
-        return recovery.around(() -> {
-            TableState state = table.current();
-            if (state.merge(merge).isEmpty() && MergeDesk.versionOf(table, state, merge) == null) {
-                throw MergeDesk.notOpen(merge);
-            }
-            return state;
-        });
+        return recovery.around(() -> requireKnown(table.current(), merge));
+    }
+
+    private TableState requireKnown(TableState state, RunId merge) {
+        if (state.merge(merge).isEmpty() && MergeDesk.versionOf(table, state, merge) == null) {
+            throw MergeDesk.notOpen(merge);
+        }
+        return state;
     }
 
     private static Entry.MergeOpened requireTask(TableState state, String id, int task) {

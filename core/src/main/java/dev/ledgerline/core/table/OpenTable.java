@@ -92,7 +92,7 @@ final class OpenTable {
     }
 
     Merges merges(TableLog pinned) {
-        return new Merges(pinned, planner, scout, router, recovery);
+        return new Merges(pinned, planner, router, recovery);
     }
 
     /** About the heap that it holds now, outside the cache. */

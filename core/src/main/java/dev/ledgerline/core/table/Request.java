@@ -95,10 +95,10 @@ sealed interface Request {
         }
     }
 
-    record CommitMerge(RunId id, @Nullable Findings findings) implements Request {
+    record CommitMerge(RunId id) implements Request {
         @Override
         public Answer answer(Desk desk) {
-            return Answer.of(desk.merges().commit(id, findings));
+            return Answer.of(desk.merges().commit(id));
         }
     }
 

@@ -1,14 +1,11 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.core.log.DatedRun;
-import dev.ledgerline.core.memory.MemoryBudget;
-import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.platform.IoClass;
-import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.DeadRows;
@@ -40,7 +37,7 @@ final class RunKeeper {
     /** A generous guess at an entry with its share of the filter. */
     private static final int ENTRY_BYTES = 48;
 
-    private static final int SMALL_RUNS_AT_ONCE = 8;
+    private static final int SMALL_RUNS_AT_ONCE = 16;
 
     /** A copy may have been evicted or found damaged, or room may have come free. */
     private static final Duration LOOK_AGAIN_EVERY = Duration.ofSeconds(30);
@@ -125,6 +122,11 @@ final class RunKeeper {
         return small.local.contains(run) || large.local.contains(run);
     }
 
+    /** Whether the paths of a run among the results of open merges can be read without a request. For any thread. */
+    boolean hasResult(RunId run) {
+        return !isCached || results.local.contains(run);
+    }
+
     /** The rows, dead or alive, of the runs whose paths have yet to be fetched, or found no room. */
     long coldRows(TableState state) {
         return liveRuns(state)
@@ -194,43 +196,36 @@ final class RunKeeper {
         return holdings;
     }
 
-    /** A small run that is to be indexed is held in memory until then, so that its statistics never reach the disk. */
+    /** A small run brings the columns that are to be indexed with it. */
     private void fetch(List<Wanted> missing, Holdings holdings, TableState state) {
-        MemoryBudget budget = storage.resources().memory();
-        long affordable = Math.max(1, budget.shareBytes(Use.MAINTENANCE) / 4 / Runs.SMALL_RUN_BYTES);
-        List<Wanted> batch = missing.stream().limit(affordable).toList();
-        long bytes = batch.stream()
-                .filter(each -> isCached && each.need == Need.ENTRIES_AND_INDEXES && Runs.isSmall(each.run))
-                .mapToLong(each -> each.run.bytes())
-                .sum();
-        try (Reservation memory = bytes == 0 ? null : budget.tryReserve(Use.MAINTENANCE, "runs to index", bytes)) {
-            @Nullable Run[] unindexed = new Run[batch.size()];
-            storage.resources()
-                    .cores()
-                    .forEachBlocking(batch.size(), i -> unindexed[i] = fetch(batch.get(i), holdings, memory != null));
-            Indexing.ahead(
-                    storage,
-                    planner,
-                    state,
-                    Stream.of(unindexed).filter(Objects::nonNull).toList());
-        }
+        List<StreamId> indexed = isCached ? planner.streamsToPrepare(storage.open(state.files())) : List.of();
+        @Nullable RunRef[] unindexed = new RunRef[missing.size()];
+        storage.resources()
+                .cores()
+                .forEachBlocking(missing.size(), i -> unindexed[i] = fetch(missing.get(i), holdings, indexed));
+        Indexing.ahead(
+                storage,
+                planner,
+                state,
+                Stream.of(unindexed).filter(Objects::nonNull).toList());
     }
 
     /** Returns the run if it is to be indexed now. */
-    private @Nullable Run fetch(Wanted wanted, Holdings holdings, boolean mayUseMemory) {
+    private @Nullable RunRef fetch(Wanted wanted, Holdings holdings, List<StreamId> indexed) {
         RunRef ref = wanted.run;
         Runs runs = storage.runs();
         boolean toIndex = wanted.need == Need.ENTRIES_AND_INDEXES && !holdings.local.contains(ref.id());
         holdings.tried.add(ref.id());
         try {
-            Run run = toIndex && mayUseMemory ? runs.fetchForOneReading(ref) : runs.open(ref);
-            boolean fits = wanted.need == Need.FILTERS ? runs.fetchFilters(ref) : runs.fetchEntries(ref);
+            boolean fits = wanted.need == Need.FILTERS
+                    ? runs.fetchFilters(ref)
+                    : runs.fetchEntries(ref, wanted.need == Need.ENTRIES ? List.of() : indexed);
             if (!fits) {
                 holdings.local.remove(ref.id());
                 return null;
             }
             holdings.local.add(ref.id());
-            return toIndex ? run : null;
+            return toIndex ? ref : null;
         } catch (CorruptException e) {
             // It may have been cleaned up by now. Whoever needs the object deals with its loss.
             LOG.debug("Not fetching ahead: {}", e.detail());

@@ -107,11 +107,9 @@ class MergeRacesTest {
         sequencer.append(1);
         sequencer.store.failAt(Kind.SYNC.of("result-0"));
         assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.handIn(merge, 0, Edit.remove("file-2")));
-        other.link = delivery -> {
-            cluster.store.dropUnsynced();
-            sequencer.handIn(merge, 0, RESULT);
-            return delivery.arrive();
-        };
+        sequencer.ledger.tend();
+        cluster.store.dropUnsynced();
+        sequencer.handIn(merge, 0, RESULT);
 
         commit(other);
 

@@ -31,11 +31,13 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
      * {@code then} runs in a lane, and answers.
      *
      * @param handleLane where a handle is checked, which reads every run that it names
+     * @param withHandle takes a handle instead of {@code newBuilder} and {@code then}, and answers
      * @param whole takes a small body instead of {@code newBuilder} and {@code then}, and answers
      */
     void receive(
             Exchange exchange,
             Lane handleLane,
+            BiConsumer<Table, byte[]> withHandle,
             Function<Table, ChangeBuilder> newBuilder,
             BiConsumer<Table, Change> then,
             @Nullable BiConsumer<Table, RequestBody> whole) {
@@ -43,10 +45,7 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
         if (exchange.headerNames(HttpHeader.CONTENT_TYPE, MediaTypes.CHANGE_HANDLE)) {
             body.readAll(
                     MAX_HANDLE_BYTES,
-                    handle -> exchange.runIn(handleLane, () -> {
-                        Table table = tables.open(exchange);
-                        then.accept(table, table.accept(handle));
-                    }));
+                    handle -> exchange.runIn(handleLane, () -> withHandle.accept(tables.open(exchange), handle)));
             return;
         }
         Runnable parse = () -> {

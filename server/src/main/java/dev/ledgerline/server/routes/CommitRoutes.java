@@ -30,6 +30,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         receiver.receive(
                 exchange,
                 lanes.commits(),
+                (table, handle) -> exchange.sendJson(200, table.commitForResult(table.accept(handle), options)),
                 Table::newChange,
                 (table, change) -> exchange.sendJson(200, table.commitForResult(change, options)),
                 (table, body) -> exchange.steps()

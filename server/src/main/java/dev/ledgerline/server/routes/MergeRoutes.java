@@ -92,6 +92,10 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         receiver.receive(
                 exchange,
                 lanes.tasks(),
+                (table, handle) -> {
+                    table.merges().putResult(id(exchange), number, handle);
+                    exchange.sendJson(200, Map.of("task", number));
+                },
                 table -> table.merges().newResult(id(exchange)),
                 (table, change) -> {
                     table.merges().putResult(id(exchange), number, change);

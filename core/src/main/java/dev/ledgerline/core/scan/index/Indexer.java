@@ -80,14 +80,19 @@ public final class Indexer implements AutoCloseable {
                 .toList();
     }
 
-    /** Gives a new run, on the caller's thread, the indexes in use that any of {@code like} has. */
-    public void prepare(Run run, List<Section> like) {
+    /** The indexes in use that any of {@code like} has. */
+    public List<FacetStreams> inUse(List<Section> like) {
         long now = resources.platform().nanoTime();
         lastUseNanos.values().removeIf(used -> now - used > INTEREST.toNanos());
-        // Chosen first, since the new indexes may displace those of the runs that this one replaces.
-        List<FacetStreams> wanted = lastUseNanos.keySet().stream()
+        return lastUseNanos.keySet().stream()
                 .filter(streams -> like.stream().anyMatch(section -> indexes.find(section, streams) != null))
                 .toList();
+    }
+
+    /** Gives a new run those indexes, on the caller's thread. */
+    public void prepare(Run run, List<Section> like) {
+        // Chosen first, since the new indexes may displace those of the runs that this one replaces.
+        List<FacetStreams> wanted = inUse(like);
         String owner = run.ref().id().toString();
         resources.disk().hold("indexing " + owner, Set.of(owner));
         try (Workspace workspace = new Workspace(resources.memory())) {

@@ -70,6 +70,12 @@ public final class FacetStreams {
         return Stream.of(low, high).filter(Objects::nonNull).distinct().toList();
     }
 
+    /** All that a reader of the facet may ask for. */
+    public Stream<StreamId> all() {
+        return Stream.of(low, high, presence, StreamId.NUM_RECORDS, StreamId.SUSPECTS)
+                .filter(Objects::nonNull);
+    }
+
     /** False for partition values, which are what they are. */
     public boolean readsStatistics() {
         return aspect != Aspect.PARTITION_VALUE && aspect != Aspect.NULL_PARTITION;
