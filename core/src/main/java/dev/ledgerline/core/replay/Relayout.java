@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,6 +111,17 @@ public final class Relayout {
     /** The slot at which the work began, which the names of its objects carry. */
     public long bornSlot() {
         return bornSlot;
+    }
+
+    /** The stored runs of adds that it brings. */
+    public Stream<RunRef> newRuns() {
+        List<RunId> inputs = files == null
+                ? List.of()
+                : files.inputs().stream().map(LiveRun::id).toList();
+        return Stream.ofNullable(files)
+                .flatMap(rewrite -> rewrite.outputs().stream())
+                .map(LiveRun::ref)
+                .filter(run -> !inputs.contains(run.id()));
     }
 
     public List<Entry> entries() {

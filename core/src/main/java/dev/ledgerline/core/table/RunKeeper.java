@@ -138,7 +138,7 @@ final class RunKeeper {
     /** The live runs and the next output of a compaction, smallest first. Then what a sequencer would ask about keys. */
     private List<Wanted> runsOfSize(Compactor.Lane size, Holdings holdings, TableState state) {
         List<Wanted> wanted = new ArrayList<>();
-        RunRef next = upcoming.compacted(size, state, holdings.tried::contains);
+        RunRef next = upcoming.next(size, state, holdings.tried::contains);
         Stream.concat(liveRuns(state).filter(run -> Compactor.Lane.of(run.rows()) == size), Stream.ofNullable(next))
                 .sorted(Comparator.comparingInt(RunRef::rows))
                 .forEach(run -> wanted.add(new Wanted(

@@ -57,32 +57,40 @@ final class UpcomingRuns {
         this.large = new Preview(nextListingNanos);
     }
 
-    /** The output of a compaction that the sequencer {@linkplain Previews shows}. It is told once that {@code isReady}. */
+    /** The output of a compaction or checkpoint that the sequencer {@linkplain Previews shows}. It is told once that {@code isReady}. */
     @Nullable
-    RunRef compacted(Lane lane, TableState state, Predicate<RunId> isReady) {
+    RunRef next(Lane lane, TableState state, Predicate<RunId> isReady) {
         Preview preview = lane == Lane.SMALL ? small : large;
         RunId last = preview.run == null ? null : preview.run.id();
         boolean isLive = last != null && state.files().holds(last);
         if ((last == null || isLive || isReady.test(last))
                 && storage.platform().nanoTime() - preview.nextVisitNanos >= 0) {
             Request.Answer answer =
-                    isCompactionDue(lane, state) ? router.tryAsk(state, new Request.Preview(self, lane, last)) : null;
+                    isDue(lane, state) ? router.tryAsk(state, new Request.Preview(self, lane, last)) : null;
             if (answer != null && answer.run() != null) {
                 preview.run = answer.run();
                 return preview.run;
             }
             preview.run = answer == null || isLive ? null : preview.run;
-            preview.nextVisitNanos = storage.platform().nanoTime() + Previews.ASK_EVERY.toNanos();
+            preview.nextVisitNanos =
+                    storage.platform().nanoTime() + (isUrgent(lane) ? 0 : Previews.ASK_EVERY.toNanos());
         }
         return isLive ? null : preview.run;
     }
 
+    /** Whether even a small run costs a plan a request. It is shown only briefly, so each round of the keeper asks. */
+    private boolean isUrgent(Lane lane) {
+        return lane == Lane.SMALL && storage.runs().isCached();
+    }
+
     /** This process can tell as well as the sequencer, and so an idle table costs no calls. */
-    private static boolean isCompactionDue(Lane lane, TableState state) {
-        return CompactionPolicy.forFiles(state.files(), id -> true).stream()
-                .mapToLong(
-                        inputs -> inputs.stream().mapToLong(LiveRun::liveRows).sum())
-                .anyMatch(rows -> rows >= Previews.FEWEST_ROWS && Lane.of(rows) == lane);
+    private boolean isDue(Lane lane, TableState state) {
+        boolean anySize = isUrgent(lane);
+        return (anySize && state.isCheckpointDue())
+                || CompactionPolicy.forFiles(state.files(), id -> true).stream()
+                        .mapToLong(inputs ->
+                                inputs.stream().mapToLong(LiveRun::liveRows).sum())
+                        .anyMatch(rows -> (anySize || rows >= Previews.FEWEST_ROWS) && Lane.of(rows) == lane);
     }
 
     /** The results that have been handed in for the open merges. */

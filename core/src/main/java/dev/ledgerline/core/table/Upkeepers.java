@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
 /** A sequencer's background work on one table. It outlives a term, so that renewing one loses no long compaction. */
 record Upkeepers(Checkpointer checkpointer, Compactor compactor, Cleaner cleaner, SharedJob<Long> fullCheckpoint) {
     static Upkeepers of(TableLog table, Planner planner, LongSupplier maxTailBytes) {
-        Checkpointer checkpointer = new Checkpointer(table, maxTailBytes);
         Compactor compactor = new Compactor(table, planner);
+        Checkpointer checkpointer = new Checkpointer(table, maxTailBytes, compactor.previews(Compactor.Lane.SMALL));
         return new Upkeepers(
                 checkpointer,
                 compactor,

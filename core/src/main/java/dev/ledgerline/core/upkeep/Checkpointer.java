@@ -43,13 +43,15 @@ public final class Checkpointer {
     private final TableLog table;
     private final Storage storage;
     private final LongSupplier maxTailBytes;
+    private final Previews previews;
     private final Lock working;
 
     /** Guarded by {@link #working}. */
     private @Nullable TableState lastRoot;
 
     /** @param maxTailBytes past which commits wait; the tail is folded at half of that, checkpoint or not */
-    public Checkpointer(TableLog table, LongSupplier maxTailBytes) {
+    public Checkpointer(TableLog table, LongSupplier maxTailBytes, Previews previews) {
+        this.previews = previews;
         this.table = table;
         this.storage = table.storage();
         this.maxTailBytes = maxTailBytes;
@@ -189,7 +191,7 @@ public final class Checkpointer {
             }
             roots[i] = root;
         }
-        if (!Adoption.submit(table, folds, sameTableAs(states.get(0)))) {
+        if (!previews.showDuring(folds, () -> Adoption.submit(table, folds, sameTableAs(states.get(0))))) {
             return false;
         }
 

@@ -184,7 +184,8 @@ public final class Compactor {
         unavailable.addAll(job.inputs());
         RunId damaged = null;
         try {
-            Adoption.submit(table, job.work().get());
+            Relayout done = job.work().get();
+            previews(Lane.SMALL).showDuring(List.of(done), () -> Adoption.submit(table, done));
         } catch (CorruptException e) {
             damaged = RunId.ofObject(e.objectName());
             throw e;

@@ -1,12 +1,16 @@
 package dev.ledgerline.core.upkeep;
 
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.replay.Relayout;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * run that they have not fetched and indexed. Only speed depends on it. Thread-safe.
  */
 public final class Previews {
-    /** A plan reads a smaller run in about the time of one request. */
+    /** A smaller run comes in one request, and is not waited for. */
     public static final int FEWEST_ROWS = 16_384;
 
     public static final Duration ASK_EVERY = Duration.ofMillis(100);
@@ -31,6 +35,7 @@ public final class Previews {
 
     private final Platform platform;
     private final Map<String, Visit> visits = new ConcurrentHashMap<>();
+    private final List<RunRef> beingAdopted = new CopyOnWriteArrayList<>();
     private final Lock turn;
     private volatile @Nullable RunRef current;
 
@@ -48,7 +53,30 @@ public final class Previews {
         RunRef run = current;
         RunRef shown = run == null || run.id().equals(ready) ? null : run;
         visits.put(coordinator, new Visit(platform.nanoTime(), ready, shown));
-        return shown;
+        return run == null ? adoptedAfter(ready) : shown;
+    }
+
+    private @Nullable RunRef adoptedAfter(@Nullable RunId ready) {
+        List<RunRef> runs = List.copyOf(beingAdopted);
+        int next = ready == null ? 0 : runs.stream().map(RunRef::id).toList().indexOf(ready) + 1;
+        return next < runs.size() ? runs.get(next) : null;
+    }
+
+    /**
+     * Shows the small new runs of {@code relayouts} during their adoption, and waits for nobody. A slot takes longer to
+     * write than such a run takes to fetch.
+     */
+    boolean showDuring(List<Relayout> relayouts, BooleanSupplier adoption) {
+        List<RunRef> runs = relayouts.stream()
+                .flatMap(Relayout::newRuns)
+                .filter(run -> run.rows() < FEWEST_ROWS)
+                .toList();
+        beingAdopted.addAll(runs);
+        try {
+            return adoption.getAsBoolean();
+        } finally {
+            beingAdopted.removeAll(runs);
+        }
     }
 
     /** Returns after {@code prepareHere}, once the others are ready too or have had their time. Callers take turns. */

@@ -12,6 +12,7 @@ import dev.ledgerline.core.scan.KeyRange;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.BlockCache;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreStep;
@@ -74,7 +75,16 @@ final class Cluster implements AutoCloseable {
 
     /** A coordinator, which passes writes on to the sequencer. */
     Node start(String address) {
-        Node node = new Node(address);
+        return start(address, false);
+    }
+
+    /** A process to which the store is remote, so that it reads runs through a block cache. */
+    Node startFarAway(String address) {
+        return start(address, true);
+    }
+
+    private Node start(String address, boolean isFarAway) {
+        Node node = new Node(address, isFarAway);
         nodes.add(node);
         return node;
     }
@@ -123,9 +133,13 @@ final class Cluster implements AutoCloseable {
 
         private final String address;
 
-        private Node(String address) {
+        private Node(String address, boolean isFarAway) {
+            if (isFarAway) {
+                store.moveFarAway();
+            }
             this.address = address;
-            this.ledger = new Ledger(store, resources.resources(), this);
+            this.ledger = new Ledger(
+                    isFarAway ? new BlockCache(store, resources.resources()) : store, resources.resources(), this);
         }
 
         Table table() {

@@ -134,13 +134,15 @@ class LivenessTest {
     void aFollowerOfABusyTableHasFetchedWhatASearchForAKeyNeeds() {
         try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
             Cluster.Node first = cluster.start("first");
-            Cluster.Node follower = cluster.start("follower");
-            follower.store.moveFarAway();
+            Cluster.Node follower = cluster.startFarAway("follower");
             TableLog log = follower.table().log();
             for (int round = 0; round < 2; round++) {
                 first.append(6);
                 log.current();
-                follower.table().chores().tend();
+                boolean worked = true;
+                while (worked) {
+                    worked = follower.ledger.warmDue();
+                }
             }
             List<StoreStep> steps = follower.store.recordSteps();
 

@@ -11,6 +11,7 @@ import dev.ledgerline.core.store.BlockCache;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.table.RunKeeper.Lane;
 import java.io.ByteArrayInputStream;
@@ -108,6 +109,27 @@ class RunKeeperTest {
 
             assertThat(table.log().current().layout().keys()).isNotEmpty();
             assertThat(read).isEmpty();
+        }
+    }
+
+    @Test
+    void aFollowerFetchesACheckpointsRunWhileItsSlotIsWritten() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node sequencer = cluster.start("sequencer");
+            Cluster.Node follower = cluster.startFarAway("follower");
+            for (int i = 0; i < 3; i++) {
+                sequencer.commit(Model.Edit.add("file-" + i, i));
+            }
+            follower.version();
+            sequencer.pauseAt(StoreStep.Kind.CREATE.of("log/"), follower.ledger::warmDue);
+
+            assertThat(sequencer.ledger.checkpointDue()).isTrue();
+
+            List<StoreStep> steps = follower.store.recordSteps();
+            follower.assertCurrent();
+            assertThat(follower.table().log().head().peek().files().storedRuns())
+                    .isOne();
+            assertThat(steps).noneMatch(step -> step.name().contains("runs/"));
         }
     }
 
