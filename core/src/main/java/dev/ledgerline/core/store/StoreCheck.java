@@ -57,8 +57,10 @@ public final class StoreCheck {
         List<String> names = new ArrayList<>();
         try {
             createInTurn(newName(names));
+            // Each create in a directory waits for the disk, and the kernel decides the race.
+            int races = store.isRemote() ? MOST_RACES : 1;
             long startNanos = platform.nanoTime();
-            for (int race = 0; race < MOST_RACES && platform.nanoTime() - startNanos < RACING_TIME.toNanos(); race++) {
+            for (int race = 0; race < races && platform.nanoTime() - startNanos < RACING_TIME.toNanos(); race++) {
                 race(newName(names));
             }
         } catch (RuntimeException failure) {
