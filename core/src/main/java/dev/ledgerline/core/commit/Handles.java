@@ -46,7 +46,7 @@ public final class Handles {
                 }
                 storage.runs().open(run).verify();
             }
-            readPaths(storage, change, "The handle", entry -> PathRules.check(entry.pathBytes(), entry.pathLength()));
+            readPaths(storage, runs, "The handle", entry -> PathRules.check(entry.pathBytes(), entry.pathLength()));
             return new Change(
                     renamed(storage, change.adds()),
                     renamed(storage, change.removes()),
@@ -61,9 +61,9 @@ public final class Handles {
         }
     }
 
-    /** Refuses a change as a bad request if two of its runs hold one path. */
-    public static void requireDistinctPaths(Storage storage, Change change, String what) {
-        readPaths(storage, change, what, entry -> {});
+    /** Refuses them as a bad request if two of the runs hold one path. */
+    public static void requireDistinctPaths(Storage storage, List<RunRef> runs, String what) {
+        readPaths(storage, runs, what, entry -> {});
     }
 
     /**
@@ -85,8 +85,7 @@ public final class Handles {
                 .toList();
     }
 
-    private static void readPaths(Storage storage, Change change, String what, Consumer<EntryCursor> check) {
-        List<RunRef> runs = change.runs().toList();
+    private static void readPaths(Storage storage, List<RunRef> runs, String what, Consumer<EntryCursor> check) {
         long bytes = PathSet.readAheadBytes(storage, runs.size());
         try (Reservation unused =
                 storage.resources().memory().reserve(MemoryBudget.Use.COMMIT, "checking paths", bytes)) {

@@ -65,8 +65,12 @@ final class Results {
         List<RunRef> runs = storage.runs().isCached() ? change.runs().toList() : List.of();
         storage.resources().cores().forEachBlocking(runs.size(), i -> storage.runs()
                 .fetchEntries(runs.get(i)));
-        Resolution.sideBySide(
-                storage, () -> Handles.requireDistinctPaths(storage, change, "The merge"), () -> lookUp(waiting()));
+        Resolution.sideBySide(storage, () -> requireDistinct(change.adds()), () -> lookUp(waiting()));
+        Resolution all = new Resolution(storage, change);
+        all.assume(findings);
+        if (!all.eachRemoveEndsItsOwnRow(table.head().peek().files())) {
+            requireDistinct(change.runs().toList());
+        }
         return new Whole(change, findings);
     }
 
@@ -106,6 +110,10 @@ final class Results {
         earlier.assume(findings);
         findings = earlier.findIn(runs).and(new Resolution(storage, concat(IntStream.of(tasks))).findIn(runs));
         IntStream.of(tasks).forEach(lookedUp::set);
+    }
+
+    private void requireDistinct(List<RunRef> runs) {
+        Handles.requireDistinctPaths(storage, runs, "The merge");
     }
 
     private void requireAll(long currentVersion) {

@@ -42,7 +42,7 @@ public final class PathSet {
     private final Map<RunId, RoaringBitmap> found = new LinkedHashMap<>();
     private @Nullable KeyBatch fewKeys;
 
-    /** @param sources runs that share no path */
+    /** @param sources runs in which a path that is repeated counts twice in the {@link #size}, and is found once */
     public PathSet(Storage storage, List<MaskedRun> sources) {
         this.storage = storage;
         this.sources = sources;
@@ -221,9 +221,11 @@ public final class PathSet {
             if (!merge.advance()) {
                 return false;
             }
-            EntryCursor entry = merge.cursor();
-            keys.add(entry.pathBytes(), 0, entry.pathLength());
-            bytes += entry.pathLength();
+            if (!merge.sameAsPrevious()) {
+                EntryCursor entry = merge.cursor();
+                keys.add(entry.pathBytes(), 0, entry.pathLength());
+                bytes += entry.pathLength();
+            }
         }
         return true;
     }

@@ -3,12 +3,15 @@ package dev.ledgerline.core.snapshot;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sort.Change;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -87,6 +90,17 @@ public final class Resolution {
     public List<Rows> killedIn(Snapshot snapshot) {
         return Stream.concat(removes.liveRowsIn(snapshot).stream(), adds.liveRowsIn(snapshot).stream())
                 .toList();
+    }
+
+    /** Whether each remove ends a row that no other action does, which shows that nothing else names its path. */
+    public boolean eachRemoveEndsItsOwnRow(Snapshot snapshot) {
+        List<Rows> removed = removes.liveRowsIn(snapshot);
+        Map<RunId, RoaringBitmap> replaced =
+                adds.liveRowsIn(snapshot).stream().collect(Collectors.toMap(Rows::run, Rows::rows));
+        return Rows.count(removed) == removes.size()
+                && removed.stream()
+                        .noneMatch(some -> replaced.containsKey(some.run())
+                                && RoaringBitmap.intersects(some.rows(), replaced.get(some.run())));
     }
 
     /** Refuses the change as a conflict if a path to remove is not live. */

@@ -17,12 +17,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +38,9 @@ final class RunKeeper {
     private static final int ENTRY_BYTES = 48;
 
     private static final int SMALL_RUNS_AT_ONCE = 16;
+
+    /** A round lasts as long as its slowest request, and a merge's results come faster than short rounds could take them. */
+    private static final int RESULTS_PER_ROUND = 96;
 
     /** A copy may have been evicted or found damaged, or room may have come free. */
     private static final Duration LOOK_AGAIN_EVERY = Duration.ofSeconds(30);
@@ -103,7 +106,7 @@ final class RunKeeper {
                 };
         List<Wanted> missing = holdings.wanted.stream()
                 .filter(each -> !holdings.tried.contains(each.run.id()))
-                .limit(SMALL_RUNS_AT_ONCE)
+                .limit(lane == Lane.RESULTS ? RESULTS_PER_ROUND : SMALL_RUNS_AT_ONCE)
                 .toList();
         if (missing.isEmpty()) {
             return false;
@@ -111,8 +114,8 @@ final class RunKeeper {
         List<Wanted> together = missing.stream()
                 .takeWhile(each -> isCached && Runs.isSmall(each.run))
                 .toList();
-        // Plans are asking for a small live run already, and would only fetch it themselves.
-        IoClass ioClass = lane == Lane.SMALL && !together.isEmpty() ? IoClass.FOREGROUND : IoClass.FILL_AHEAD;
+        // Plans are asking for a small live run already, and would only fetch it themselves. So would a merge's commit.
+        IoClass ioClass = lane != Lane.LARGE && !together.isEmpty() ? IoClass.FOREGROUND : IoClass.FILL_AHEAD;
         ioClass.run(() -> fetch(together.isEmpty() ? missing.subList(0, 1) : together, holdings, state));
         return true;
     }
@@ -199,19 +202,24 @@ final class RunKeeper {
     /** A small run brings the columns that are to be indexed with it. */
     private void fetch(List<Wanted> missing, Holdings holdings, TableState state) {
         List<StreamId> indexed = isCached ? planner.streamsToPrepare(storage.open(state.files())) : List.of();
-        @Nullable RunRef[] unindexed = new RunRef[missing.size()];
-        storage.resources()
-                .cores()
-                .forEachBlocking(missing.size(), i -> unindexed[i] = fetch(missing.get(i), holdings, indexed));
-        Indexing.ahead(
-                storage,
-                planner,
-                state,
-                Stream.of(unindexed).filter(Objects::nonNull).toList());
+        AtomicInteger next = new AtomicInteger();
+        Lock oneCore = storage.platform().newLock();
+        storage.resources().cores().forEachBlocking(Math.min(missing.size(), SMALL_RUNS_AT_ONCE), fetcher -> {
+            for (int i = next.getAndIncrement(); i < missing.size(); i = next.getAndIncrement()) {
+                if (fetch(missing.get(i), holdings, indexed)) {
+                    oneCore.lock();
+                    try {
+                        Indexing.ahead(storage, planner, state, List.of(missing.get(i).run));
+                    } finally {
+                        oneCore.unlock();
+                    }
+                }
+            }
+        });
     }
 
-    /** Returns the run if it is to be indexed now. */
-    private @Nullable RunRef fetch(Wanted wanted, Holdings holdings, List<StreamId> indexed) {
+    /** Returns whether the run is to be indexed now. */
+    private boolean fetch(Wanted wanted, Holdings holdings, List<StreamId> indexed) {
         RunRef ref = wanted.run;
         Runs runs = storage.runs();
         boolean toIndex = wanted.need == Need.ENTRIES_AND_INDEXES && !holdings.local.contains(ref.id());
@@ -222,14 +230,14 @@ final class RunKeeper {
                     : runs.fetchEntries(ref, wanted.need == Need.ENTRIES ? List.of() : indexed);
             if (!fits) {
                 holdings.local.remove(ref.id());
-                return null;
+                return false;
             }
             holdings.local.add(ref.id());
-            return toIndex ? ref : null;
+            return toIndex;
         } catch (CorruptException e) {
             // It may have been cleaned up by now. Whoever needs the object deals with its loss.
             LOG.debug("Not fetching ahead: {}", e.detail());
-            return null;
+            return false;
         }
     }
 

@@ -18,10 +18,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sequencer looks a merge's results up as they come in. */
@@ -73,15 +76,27 @@ class MergeLookUpsTest {
         cluster.assertDurable();
     }
 
-    @Test
-    void aPathThatALaterResultRepeatsIsRefused() {
+    static Stream<Arguments> pathsNamedTwice() {
+        return Stream.of(true, false).flatMap(apart -> Stream.of("file-5", "absent")
+                .flatMap(path -> Stream.of(
+                        Arguments.of(Edit.add(path, 1), Edit.add(path, 2), apart),
+                        Arguments.of(Edit.remove(path), Edit.add(path, 2), apart),
+                        Arguments.of(Edit.remove(path), Edit.remove(path), apart))));
+    }
+
+    @ParameterizedTest(name = "{0} and {1}, looked up apart: {2}")
+    @MethodSource("pathsNamedTwice")
+    void aPathThatTwoResultsNameIsRefused(Edit first, Edit second, boolean apart) {
         String merge = open(2);
-        follower.handIn(merge, 0, Edit.remove("file-5"));
-        tend();
-        follower.handIn(merge, 1, Edit.add("file-5", 2));
+        follower.handIn(merge, 0, first);
+        if (apart) {
+            tend();
+        }
+        follower.handIn(merge, 1, second);
         tend();
 
         assertRefused(ErrorCode.BAD_REQUEST, () -> follower.table().merges().commit(merge));
+        assertThat(sequencer.ledger.status().get(0).maintenanceFailures()).isZero();
     }
 
     @Test
