@@ -8,16 +8,18 @@ import dev.ledgerline.core.platform.Platform;
  */
 final class HedgeBudget {
     static final double PER_ANSWER = 0.05;
-    static final double PER_SECOND = 5;
+
     static final int MOST_SAVED = 40;
 
     private static final double LONGEST_PAID_GAP_SECONDS = 0.25;
 
     private final Platform platform;
+    private final int perSecond;
     private double saved = MOST_SAVED;
     private long answeredNanos;
 
-    HedgeBudget(Platform platform) {
+    HedgeBudget(Platform platform, int perSecond) {
+        this.perSecond = perSecond;
         this.platform = platform;
         this.answeredNanos = platform.nanoTime();
     }
@@ -26,7 +28,7 @@ final class HedgeBudget {
         long now = platform.nanoTime();
         double seconds = Math.min(LONGEST_PAID_GAP_SECONDS, (now - answeredNanos) / 1e9);
         answeredNanos = now;
-        saved = Math.min(MOST_SAVED, saved + PER_ANSWER + seconds * PER_SECOND);
+        saved = Math.min(MOST_SAVED, saved + PER_ANSWER + seconds * perSecond);
     }
 
     synchronized boolean trySpend() {

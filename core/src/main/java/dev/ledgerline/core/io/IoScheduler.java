@@ -33,6 +33,8 @@ public final class IoScheduler {
     private static final int NANOS_PER_BYTE = 32;
 
     private static final int MOST_HEDGES = 3;
+    private static final int READ_HEDGES_PER_SECOND = 5;
+    private static final int SLOT_HEDGES_PER_SECOND = 12;
     private static final Duration LONG_WAIT = Duration.ofHours(1);
 
     /** Calls that take about the same time. */
@@ -58,8 +60,8 @@ public final class IoScheduler {
     public IoScheduler(Platform platform) {
         this.platform = platform;
         this.connections = new Connections(platform);
-        this.hedgeBudget = new HedgeBudget(platform);
-        this.slotHedgeBudget = new HedgeBudget(platform);
+        this.hedgeBudget = new HedgeBudget(platform, READ_HEDGES_PER_SECOND);
+        this.slotHedgeBudget = new HedgeBudget(platform, SLOT_HEDGES_PER_SECOND);
         this.byteBudget = new ByteBudget(platform);
         for (Kind kind : Kind.values()) {
             ofLog.put(kind, new Latencies());
@@ -135,6 +137,7 @@ public final class IoScheduler {
         private final long bytes;
         private final Supplier<T> call;
         private final Latencies latencies;
+        private final boolean isSlot;
         private final HedgeBudget budget;
         private final Queue<Outcome<T>> outcomes = new ConcurrentLinkedQueue<>();
         private final Semaphore ended = new Semaphore(0);
@@ -145,13 +148,15 @@ public final class IoScheduler {
             this.ioClass = ioClass;
             this.bytes = bytes;
             this.call = call;
-            this.budget = kind == Kind.WRITE ? slotHedgeBudget : hedgeBudget;
+            this.isSlot = kind == Kind.WRITE;
+            this.budget = isSlot ? slotHedgeBudget : hedgeBudget;
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
         }
 
         T run() {
             long startNanos = platform.nanoTime();
-            long dueNanos = latencies.lateNanos() + bytes * NANOS_PER_BYTE;
+            // Slots are confirmed in order, so a commit waits for the slowest of several.
+            long dueNanos = (isSlot ? latencies.slowNanos() : latencies.lateNanos()) + bytes * NANOS_PER_BYTE;
             send();
             while (true) {
                 long waitedNanos = platform.nanoTime() - startNanos;

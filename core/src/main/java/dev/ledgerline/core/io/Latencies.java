@@ -48,8 +48,12 @@ final class Latencies {
      * more than that stall, they must not set the measure.
      */
     synchronized long lateNanos() {
-        long leastNanos = medianNanos * 5 / 4 + NOISE_NANOS;
-        return Math.max(leastNanos, Math.min(p95Nanos, 4 * leastNanos));
+        return Math.max(slowNanos(), Math.min(p95Nanos, 4 * slowNanos()));
+    }
+
+    /** From when a call is in the slower half by a margin. On a store without a tail, hardly any is. */
+    synchronized long slowNanos() {
+        return medianNanos * 5 / 4 + NOISE_NANOS;
     }
 
     private long[] sorted(int from, int to) {

@@ -40,7 +40,8 @@ class IoSchedulingTest {
         run(() -> callLog(Kind.WRITE, 50, 40, () -> distant(50, 140) + (random.nextInt(50) == 0 ? 1200 : 0)));
 
         assertThat(percentile(100)).isLessThan(1000);
-        assertThat(io.hedges()).isLessThan(io.calls() / 10);
+        assertThat(percentile(99)).isLessThan(150);
+        assertThat(io.hedges()).isLessThan(io.calls() / 3);
     }
 
     @Test
