@@ -1,5 +1,6 @@
 package dev.ledgerline.core.commit;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
@@ -36,6 +37,9 @@ final class Restore implements Proposal {
     private final KeySearch key;
 
     private @Nullable Undo undo;
+    /** Held back until the key has been looked for in the newest state, since this may be a repeat. */
+    private @Nullable LedgerlineException expired;
+
     private Map<String, Long> epochs = Map.of();
     private List<Rows> killed = List.of();
     private Duration lastStep = Duration.ZERO;
@@ -68,6 +72,9 @@ final class Restore implements Proposal {
             return;
         }
         if (undo == null) {
+            if (hasExpired(recent)) {
+                return;
+            }
             TableState target = table.at(recent, restored);
             epochs = target.epochs();
             undo = new Undo(table, target);
@@ -82,6 +89,18 @@ final class Restore implements Proposal {
         preparedMillis = table.clock().latestMillis();
     }
 
+    private boolean hasExpired(TableState recent) {
+        try {
+            table.versions().requireRetained(recent, restored);
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.VERSION_EXPIRED) {
+                throw e;
+            }
+            expired = e;
+        }
+        return expired != null;
+    }
+
     private void catchUp(Undo actions) {
         long startNanos = platform.nanoTime();
         TableState head = table.head().peek();
@@ -94,7 +113,8 @@ final class Restore implements Proposal {
 
     /** Whether the answer needs no actions: it is a repeat, or a refusal. */
     private boolean isDecided(TableState state) {
-        return !request.isFor(state)
+        return expired != null
+                || !request.isFor(state)
                 || key.findIn(state.layout()) != null
                 || restored < state.oldestVersion()
                 || restored > state.version();
@@ -119,8 +139,9 @@ final class Restore implements Proposal {
             return List.of();
         }
         // This also keeps it from adding a claimed path, since a claim ends every version that lists one.
-        if (restored < draft.oldestVersion()) {
-            throw Versions.expired("Version " + restored, draft);
+        Versions.requireReplayable(draft, restored);
+        if (expired != null) {
+            throw expired;
         }
         request.requireNext(draft);
         if (undo == null || undo.version() != draft.version()) {

@@ -122,7 +122,7 @@ final class Commits {
         if (earlier != null) {
             return request.resultFrom(earlier).version();
         }
-        table.versions().requireRetained(head, version);
+        // Only the sequencer may refuse it, since a first copy can be in a slot that is not yet confirmed.
         return router.send(new Request.Commit(request));
     }
 }

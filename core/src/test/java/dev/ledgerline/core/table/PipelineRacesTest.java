@@ -229,6 +229,17 @@ class PipelineRacesTest {
     }
 
     @Test
+    void aRepeatedRestoreFindsItsUnconfirmedFirstCopyThoughItsVersionHasExpired() {
+        sequencer.store.failAlways(Kind.CREATED.of("log/"));
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.table().restore(1, key("restore")));
+        sequencer.store.heal();
+        cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));
+
+        assertThat(sequencer.table().restore(1, key("restore"))).isEqualTo(4);
+        assertRefused(ErrorCode.VERSION_EXPIRED, () -> sequencer.table().restore(1, key("another")));
+    }
+
+    @Test
     void noCheckpointIsWrittenOfAVersionInFlight() {
         sequencer.append(2);
         Cluster.Node successor = cluster.start();
