@@ -21,18 +21,21 @@ final class Contention {
     private final String tableId;
 
     /** Never opens the table, and so answers from what it remembers of the log's end. */
-    private final Ledger lister;
+    private Ledger lister;
 
-    private int outsiders;
+    private Machine listersMachine;
 
     Contention(World world, String tableId) {
         this.world = world;
         this.machine = new Machine(world, "crowd");
         this.tableId = tableId;
-        this.lister = embedded(new Machine(world, "lister"));
     }
 
     void burst(Client client) {
+        if (listersMachine == null || listersMachine.store.hasCrashed()) {
+            listersMachine = world.faults.newOutsider();
+            lister = embedded(listersMachine);
+        }
         // The slots that overtake the held one become void if a fence takes its place. A held fence meets a rival.
         world.faults.whileSlotIsHeldUp(() -> {
             if (world.chance(30)) {
@@ -46,7 +49,7 @@ final class Contention {
         for (int left = world.random.nextInt(4); left > 0; left--) {
             switch (world.random.nextInt(6)) {
                 case 0 -> soon(machine, this::loseMarkers);
-                case 1 -> soon(machine, this::list);
+                case 1 -> soon(listersMachine, this::list);
                 case 2 -> outsider(ledger -> world.referee.read(world.referee.newRead(null), ledger));
                 case 3 -> outsider(this::commit);
                 case 4 -> soon(machine, client::operate);
@@ -102,7 +105,7 @@ final class Contention {
 
     /** A process that is no coordinator. */
     private void outsider(Consumer<Ledger> action) {
-        Machine outsider = new Machine(world, "outsider" + outsiders++);
+        Machine outsider = world.faults.newOutsider();
         Ledger ledger = embedded(outsider);
         soon(
                 outsider,

@@ -5,6 +5,7 @@ import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ final class Faults {
     private final Random random;
     private final Scheduler scheduler;
     private final Map<Machine, Long> cutOffUntilNanos = new HashMap<>();
+    private final List<Machine> outsiders = new ArrayList<>();
     private Runnable whileSlotIsHeldUp = () -> {};
     private boolean active;
 
@@ -69,6 +71,13 @@ final class Faults {
         return latency(step.isWrite()).plusMillis(isSlow ? random.nextInt(mostMillis) : 0);
     }
 
+    /** A process that reads the store itself, and so shares the coordinators' power cuts. */
+    Machine newOutsider() {
+        Machine outsider = new Machine(world, "outsider" + outsiders.size());
+        outsiders.add(outsider);
+        return outsider;
+    }
+
     void whileSlotIsHeldUp(Runnable action) {
         whileSlotIsHeldUp = action;
     }
@@ -112,6 +121,7 @@ final class Faults {
             case CRASH -> restartLater(victim);
             case POWER_LOSS -> {
                 world.network.coordinators().forEach(coordinator -> restartLater(coordinator.machine()));
+                outsiders.forEach(Machine::crash);
                 world.store.dropUnsynced();
             }
             case HANDOVER ->

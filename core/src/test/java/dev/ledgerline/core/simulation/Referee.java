@@ -108,13 +108,19 @@ final class Referee {
         return new Promise.Read(version, truth.revealedVersion(), vacuumedVersion);
     }
 
-    /** For a process that reads the store alone, and so must find every durable version. */
-    Promise.Read newAudit(long version) {
-        return new Promise.Read(version, truth.model.version(), vacuumedVersion);
+    /** For a process with a copy of the store, which must find every durable version and reveals none to the others. */
+    void audit(long version, Ledger ledger) {
+        plan(new Promise.Read(version, truth.model.version(), vacuumedVersion), ledger);
     }
 
     /** Plans all files of a version, on a coordinator, and returns that version. */
     long read(Promise.Read read, Ledger ledger) {
+        long version = plan(read, ledger);
+        truth.reveal(version);
+        return version;
+    }
+
+    private long plan(Promise.Read read, Ledger ledger) {
         try {
             At at = read.asked() == null ? At.newest() : At.version(read.asked());
             record Plan(long version, Map<String, Long> files) {}
@@ -125,7 +131,6 @@ final class Referee {
                                     view.version(), TableFixture.plan(ledger, view, Condition.ALL, KeyRange.ALL)));
             truth.count("plan served");
             judge(promise -> promise.served(read, plan.version(), plan.files()));
-            truth.reveal(plan.version());
             return plan.version();
         } catch (LedgerlineException e) {
             judge(promise -> promise.refused(read, e));

@@ -134,7 +134,7 @@ final class Simulation {
         long newest = world.truth.model.version();
         for (long version = newest; version >= Math.max(0, newest - versions); version--) {
             try {
-                world.referee.read(world.referee.newAudit(version), ledger);
+                world.referee.audit(version, ledger);
             } catch (LedgerlineException e) {
                 world.referee.refused(e);
             }
