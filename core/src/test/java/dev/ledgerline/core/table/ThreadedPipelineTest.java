@@ -70,6 +70,11 @@ class ThreadedPipelineTest {
         assertThat(table.describe(At.newest()).version()).isEqualTo(acknowledged.size());
         acknowledged.forEach((version, author) ->
                 assertThat(table.commitAt(version).info().author()).isEqualTo(author));
+        assertThat(ledgers.stream()
+                        .flatMap(ledger -> ledger.status().stream())
+                        .mapToLong(TableStatus::takeovers)
+                        .sum())
+                .isGreaterThan(1);
         assertThat(table.verify().problems()).isEmpty();
     }
 
