@@ -145,15 +145,18 @@ public final class Merges {
 
     /** Hands in a task's result. It is dropped if the task has one already, as it has once the merge is committed. */
     public void putResult(String id, int task, Change result) {
-        putResult(id, task, head -> result);
+        prepareResult(id, task, head -> result).run();
     }
 
-    /** The same for the handle of runs that a worker wrote to the store itself, which are checked first. */
-    public void putResult(String id, int task, byte[] handle) {
-        putResult(id, task, head -> Handles.accept(storage, head, handle));
+    /**
+     * Checks and indexes the runs that a worker wrote to the store itself, which takes processor time. Returns the step
+     * that {@linkplain #putResult hands them in}, which only waits for the store.
+     */
+    public Runnable prepareResult(String id, int task, byte[] handle) {
+        return prepareResult(id, task, head -> Handles.accept(storage, head, handle));
     }
 
-    private void putResult(String id, int task, Function<TableState, Change> checked) {
+    private Runnable prepareResult(String id, int task, Function<TableState, Change> checked) {
         RunId merge = parse(id);
         Change result = recovery.around(() -> table.ahead(head -> {
                     if (requireKnown(head, merge).merge(merge).isEmpty()) {
@@ -164,18 +167,14 @@ public final class Merges {
                 }))
                 .orElse(null);
         if (result == null) {
-            return;
+            return () -> {};
         }
         if (result.runs().anyMatch(run -> run.id().bornSlot() < merge.bornSlot())) {
             throw LedgerlineException.badRequest(
                     "A result's runs must be written with the merge's slot, " + merge.bornSlot() + ".");
         }
-        // One waits for the store while the other computes.
-        List<Runnable> steps = List.of(
-                () -> Indexing.ahead(storage, planner, table.head().peek(), result.adds()),
-                () -> new MergeObjects(storage, merge).writeResult(task, result));
-        storage.resources().cores().forEachBlocking(steps.size(), i -> steps.get(i)
-                .run());
+        Indexing.ahead(storage, planner, table.head().peek(), result.adds());
+        return () -> new MergeObjects(storage, merge).writeResult(task, result);
     }
 
     /** Commits all results as one version. A repeat gives the same version. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.ArrayList;
@@ -83,6 +84,32 @@ class MergeRacesTest {
 
         assertThat(other.table().merges().commit(merge)).isEqualTo(cluster.model.version());
         cluster.assertDurable();
+    }
+
+    @Test
+    void aHandleCountsOnlyOnceItIsHandedIn() {
+        Runnable checkedFirst = prepare(other.stored(Edit.remove("file-2")));
+        assertRefused(ErrorCode.CONFLICT, () -> other.table().merges().commit(merge));
+
+        prepare(other.stored(RESULT)).run();
+        checkedFirst.run();
+
+        commit(other);
+        cluster.assertDurable();
+    }
+
+    @Test
+    void aHandleWhoseRunIsGoneLeavesItsTaskOpen() {
+        Change result = other.stored(RESULT);
+        other.table().log().storage().runs().delete(result.removes().get(0));
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> prepare(result));
+
+        assertThat(other.table().merges().get(merge).missingTasks()).containsExactly(0);
+    }
+
+    private Runnable prepare(Change result) {
+        return other.table().merges().prepareResult(merge, 0, result.toBytes());
     }
 
     @Test

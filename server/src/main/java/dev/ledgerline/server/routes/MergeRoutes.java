@@ -93,8 +93,12 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 exchange,
                 lanes.tasks(),
                 (table, handle) -> {
-                    table.merges().putResult(id(exchange), number, handle);
-                    exchange.sendJson(200, Map.of("task", number));
+                    Runnable handIn = table.merges().prepareResult(id(exchange), number, handle);
+                    // Two writes in a row would hold one of the few places for longer than the check did.
+                    exchange.runIn(lanes.commits(), () -> {
+                        handIn.run();
+                        exchange.sendJson(200, Map.of("task", number));
+                    });
                 },
                 table -> table.merges().newResult(id(exchange)),
                 (table, change) -> {
