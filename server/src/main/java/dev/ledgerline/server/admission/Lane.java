@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A fair queue is no help once slow requests hold every place. So what a table or a kind of request may hold is a
  * multiple of what is still free: however many of them turn slow, they crowd each other and leave room for the rest.
+ * A kind that keeps proving quick is spared that, or a busy lane would serve every kind equally often, however seldom asked for.
  *
  * <p>Each client's requests are served in order, unless the lane is {@linkplain OverloadDetector overloaded}. Then its
  * oldest would be given up while they ran, so the newest go first, and the oldest are refused early.
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Lane {
     /** One table alone gets seven eighths of the places. */
     private static final int HELD_PER_FREE_BY_TABLE = 7;
+
+    /** A kind is quick for this long after one of its requests has held a place for less than this. */
+    private static final long QUICK_NANOS = Duration.ofMillis(150).toNanos();
 
     private final String name;
     private final int places;
@@ -40,6 +44,7 @@ public final class Lane {
     private final Set<Place> taken = new HashSet<>();
     private final Map<String, Integer> takenByTable = new HashMap<>();
     private final Map<Kind, Integer> takenByKind = new HashMap<>();
+    private final Map<Kind, Long> provedQuickNanos = new HashMap<>();
 
     Lane(String name, int places, int maxWaiting, Duration maxWait) {
         this(name, places, maxWaiting, maxWait, maxWait, false, System::nanoTime);
@@ -130,7 +135,8 @@ public final class Lane {
             if (place == null) {
                 queue.add(
                         caller.table(),
-                        caller.client() + " " + caller.kind(),
+                        caller.client(),
+                        caller.kind(),
                         new Waiter(caller, admitted, nanoClock.getAsLong()));
                 if (waiting.size() > maxWaiting) {
                     shed = waiting.removeGreediest(!overload.isOverloaded());
@@ -196,7 +202,13 @@ public final class Lane {
     private boolean hasRoomFor(Caller caller) {
         int free = places - taken.size();
         return takenByTable.getOrDefault(caller.table(), 0) < HELD_PER_FREE_BY_TABLE * free
-                && (!limitsKinds || takenByKind.getOrDefault(Kind.of(caller), 0) < free);
+                && (!limitsKinds || hasRoomFor(Kind.of(caller), free));
+    }
+
+    private boolean hasRoomFor(Kind kind, int free) {
+        int held = takenByKind.getOrDefault(kind, 0);
+        Long proved = provedQuickNanos.get(kind);
+        return held < free || (held < places / 2 && proved != null && nanoClock.getAsLong() - proved < QUICK_NANOS);
     }
 
     private Place take(Caller caller) {
@@ -214,7 +226,12 @@ public final class Lane {
                 return;
             }
             takenByTable.computeIfPresent(place.kind.table, (table, count) -> count == 1 ? null : count - 1);
-            takenByKind.computeIfPresent(place.kind, (kind, count) -> count == 1 ? null : count - 1);
+            long now = nanoClock.getAsLong();
+            if (takenByKind.computeIfPresent(place.kind, (kind, count) -> count == 1 ? null : count - 1) == null) {
+                provedQuickNanos.remove(place.kind);
+            } else if (now - place.sinceNanos < QUICK_NANOS) {
+                provedQuickNanos.put(place.kind, now);
+            }
             while (taken.size() < places) {
                 // Stalled clients come in crowds, and each would cost all behind it the grace period again.
                 Waiter next = poll(place.wasCutOff || overload.isOverloaded());
@@ -244,6 +261,7 @@ public final class Lane {
     public final class Place implements AutoCloseable {
         private final Caller caller;
         private final Kind kind;
+        private final long sinceNanos = nanoClock.getAsLong();
         private volatile boolean wasCutOff;
 
         private Place(Caller caller) {

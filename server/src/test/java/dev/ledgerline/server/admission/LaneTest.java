@@ -64,6 +64,24 @@ class LaneTest {
     }
 
     @Test
+    void quickKindsAreServedAsTheyAreAskedForAndOneThatTurnsSlowIsLimitedAgain() {
+        Lane lane = new Lane("test", 16, 1000, FOR_EVER, FOR_EVER, true, () -> nowNanos);
+        for (int i = 0; i < 900; i++) {
+            String kind = i % 3 == 0 ? "common" : "rare" + i % 12;
+            lane.enter(new Fake("a x " + i, kind, Duration.ZERO), admit(kind));
+        }
+        for (int i = 0; i < 286; i++) {
+            places.remove().close();
+        }
+        assertThat(admitted).filteredOn("common"::equals).hasSizeBetween(95, 105);
+
+        nowNanos += Duration.ofSeconds(1).toNanos();
+        int before = admitted.size();
+        places.removeLast().close();
+        assertThat(admitted.subList(before, admitted.size())).hasSize(1).doesNotContain("common");
+    }
+
+    @Test
     void nobodyWaitsPastTheDeadline() {
         Lane lane = new Lane("test", 1, 100, Duration.ofNanos(-1));
         enter(lane, "a x 0", "a x 1", "b x 0");
