@@ -1,0 +1,83 @@
+# Overload: which request goes next
+
+## The problem
+
+A lane served its queue in order and refused after 10 s. Under three times its capacity, with clients that give up after 2 s, every request
+reached its turn after its client had gone. The coordinator worked flat out and answered nobody, and went on doing so for seconds after the load fell.
+The aim was 90% of capacity answered in time, and normal service a second after the overload.
+
+## How it was measured
+
+Besides `bench overload`, a throwaway script sent plain HTTP with Poisson arrivals, closed each connection after 2 s and never retried. It measured the capacity in
+a closed loop, then sent half of it for 3 s, three times it for 12 s, and half again. Its plans return 121 files with 40 columns of statistics. Its commits add 10 such files.
+Every figure is one run, on reserved cores of a machine that was otherwise very busy, with other runs on neighbouring cores. The capacity itself moved by a tenth or more within a run, which is why some shares exceed 100%.
+
+## The rivals
+
+Plans, 1 GiB, two cores, a directory. All but the first drop a request whose client has gone.
+
+| Discipline | In time, of capacity, last 8 s | Their median | Median in the three seconds after the end |
+| --- | --- | --- | --- |
+| In order, as before | 0% | | nothing in time for all 5 s watched |
+| In order | 0% | | 1,638, 1,212, 263 ms |
+| In order, refusing after 1 s | 104% | 1,331 ms | 990, 187, 20 ms |
+| Newest first | 113% | 279 ms | 254, 150, 18 ms |
+| **Newest first, refusing after 1 s** | 115% | 302 ms | 132, 30, 17 ms |
+
+Dropping those who have gone gains nothing by itself: the next in line has a few milliseconds of patience left, and goes while it runs. Either of the other two
+changes restores the throughput. Together they also recover in a second. With commits, newest first without refusals still had a median of 732 ms five seconds after the end.
+
+Clients take turns, so a thousand clients with one request each are served in order whatever the discipline. There the refusals do the work alone: from 1,000 addresses, 90% was in time, with a median of 1,231 ms.
+
+Refusing after 250 ms was no better than after 1 s (commits: 67% and 84%, of capacities that were measured as 1,418 and 1,196 a second).
+
+## When to switch
+
+The usual rule (CoDel with adaptive LIFO) switches when the queue has not been empty for 100 ms. It was built, and compared on two loads whose clients never give up. These ran on shared cores.
+
+| Rule | A burst of 3 s of work | A closed loop with a wait of 1.2 s |
+| --- | --- | --- |
+| The queue has stood for 100 ms | 136 of 284 refused | 1,055 refused, 1,032 served |
+| **Three requests were lost within 2 s** | none refused; in order to within 34 places | none refused |
+
+So the lane waits for evidence that its clients are less patient than its queue is long. That costs the first two or three seconds of an overload, in which requests are still answered in time, but slowly.
+The exit needs a rule of its own, because patient clients repeat what is refused, and would keep the lane refusing for ever. It ends when fewer than a third of the requests are lost.
+
+A client is looked at only at its turn, and only after half a second of waiting. That is one system call for requests that are late anyway, and none otherwise.
+A look takes bytes from the socket, so a commit whose body waits there is looked at once the body has been read.
+
+## Wrong guesses
+
+**"Older versions are kinds like any other."** Each set of columns at an older version was a kind with a place of its own, and each held it for a replay. At 256 MiB on the distant store there are seven places
+for a table, and 24 small plans a second were in time. With one kind for all older versions it was 138. Replays became quicker in the same step, so that gain is not this change's alone.
+
+**"Fairness between kinds costs nothing."** On a directory, 967 of 1,450 plans a second were in time. Kinds took turns and held equal shares, so the two dearer classes, which have several kinds each,
+got 77% of the answers. A client's requests now go by arrival, and a kind that keeps finishing within 150 ms may hold half of the lane whatever is free. The four classes now wait equally long in a closed loop, where their medians were 25 to 585 ms.
+
+**"The capacity is one number."** The first run on the distant store showed 305 of 797 a second. But 797 was measured without commits and the overload had 48 a second, beside which a plan took about twice the processor time. Like for like it was 738.
+
+**Commits that wait without a thread** could fill the memory for bodies, so that part of a burst was refused at its turn. A test caught that. They now leave a quarter. The slow ones go back into the lane ahead of new commits, which holds the backlog where it can be shed.
+
+## The client
+
+A lane that serves the newest first takes a repeat for a new request, and answers a hedge quickly, which the client took as a sign of room. Repeats and hedges to a coordinator that has just refused
+now share the budget of one in ten. A client with nothing in flight there repeats as before. A test counts the repeats; the gain of this change alone was not timed.
+
+## Results
+
+Four cores, except where noted. `bench` used 3M files and no other load. Every answer that it checked was right. In the runs of commits on the distant store at 1 GiB, none of 24,067 refused commits was in the table, and all 35,401 acknowledged ones were.
+
+| Load | Capacity a second | In time | A second after the end |
+| --- | --- | --- | --- |
+| `bench`, plans, distant, 1 GiB | 797 | 93% | p99 62 ms, as before |
+| `bench`, plans, distant, 256 MiB, beside 47 commits and 12 other plans a second | 184 without those | 75% | p99 102 ms; 75 before |
+| `bench`, plans, directory, 1 GiB, with turns by kind | 1,450 | 67% | p99 38 ms; 18 before |
+| Plain plans, directory, 256 MiB, two cores | 76 | 78% | median 40 ms; 33 before |
+| Plain commits, distant, 1 GiB | 997 | 88% | median 282 ms, then 86; 80 before |
+| Plain commits, distant, 256 MiB | 562 | 103% | median 76 ms |
+| Plain commits, directory, 1 GiB, two cores | 1,196 | 82% | median 203 ms, then 9 |
+| Plain commits, directory, 256 MiB, two cores | 953 | 76% | median 12 ms |
+
+Commits miss the aim where the processor is their limit. Two are refused for each that is served, and a refused body of 30 KB must still be read. On two cores, the network threads went from 0.05 to 0.27 of a core,
+and the collector's from 0.13 to 0.43. Reading refused bodies in larger pieces might save a part of the first. It was not tried, since every stalled connection would hold the larger buffer.
+Why the plain plans at 256 MiB left a fifth of their cores idle is not known.
