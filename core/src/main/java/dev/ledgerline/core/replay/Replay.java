@@ -74,7 +74,10 @@ public final class Replay {
     TableState toVersion(TableState head, long version, SlotReader slots) {
         return readUntil(
                 slots,
-                at -> at.slot() >= head.createdSlot() && at.version() >= version,
+                // A late fence in the freed slot of the creation would leave the table that was dropped before it.
+                at -> at.slot() >= head.createdSlot()
+                        && at.createdSlot() == head.createdSlot()
+                        && at.version() >= version,
                 slot -> apply(slot, slot.number() > head.createdSlot() ? version : Long.MAX_VALUE));
     }
 

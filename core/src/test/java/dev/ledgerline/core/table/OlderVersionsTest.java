@@ -4,7 +4,11 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
@@ -12,6 +16,8 @@ import dev.ledgerline.core.store.StoreStep;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OlderVersionsTest {
     @Test
@@ -31,6 +37,30 @@ class OlderVersionsTest {
             cluster.clock.onNextSleepOf(Duration.ofMillis(1), all::close);
             assertThat(node.files(At.version(5))).isEqualTo(cluster.model.at(5));
             assertThat(replays.usedBytes()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLateFenceInAFreedSlotFailsAReplayInsteadOfChangingItsFiles(int freedVersion) {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node node = cluster.start();
+            node.append(4);
+            node.table().drop();
+            node.ledger.create(TableFixture.NAME, Cluster.DEFINITION);
+            node.send(Model.Edit.add("first", 1), CommitOptions.NONE);
+            node.send(Model.Edit.add("second", 2), CommitOptions.NONE);
+            TableLog table = node.table().log();
+            TableState head = table.current();
+            Slot freed = table.log().require(head.createdSlot() + freedVersion);
+
+            table.storage().store().delete(List.of(Log.nameOf(freed.number())));
+            long version = freed.versionBefore();
+            List<Entry> fence = List.of(new Entry.Fence(7, "paused", false, false));
+            assertThat(table.log().fill(new Slot(freed.number(), 7, version, version, freed.timeMillis(), 0, fence)))
+                    .isTrue();
+
+            assertRefused(ErrorCode.CORRUPT, () -> table.at(head, 1));
         }
     }
 
