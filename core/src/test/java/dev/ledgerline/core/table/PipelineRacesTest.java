@@ -13,14 +13,17 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +99,33 @@ class PipelineRacesTest {
         sequencer.append(1);
 
         assertThat(sequencer.send(Edit.add("checked", 1), checked)).isEqualTo(5);
+    }
+
+    @Test
+    void aProposalThatOpensItsSlotDoesNotJoinAnEmptyDraftBehindOneInFlight() {
+        Sequencer term = sequencer.table().log().leadership().sequencer();
+        List<Long> unconfirmed = new ArrayList<>();
+        Proposal opener = new Proposal() {
+            @Override
+            public List<Entry> decide(TableState draft) {
+                unconfirmed.add(draft.slot() - nextSlot());
+                return List.of();
+            }
+
+            @Override
+            public boolean opensSlot() {
+                return true;
+            }
+        };
+        sequencer.pauseAt(
+                Kind.CREATE.of("log/"),
+                () -> term.begin(draft -> {
+                    term.begin(opener);
+                    return List.of();
+                }));
+        sequencer.append(1);
+
+        assertThat(unconfirmed).containsExactly(0L);
     }
 
     @Test
