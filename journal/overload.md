@@ -52,7 +52,7 @@ A look takes bytes from the socket, so a commit whose body waits there is looked
 for a table, and 24 small plans a second were in time. With one kind for all older versions it was 138. Replays became quicker in the same step, so that gain is not this change's alone.
 
 **"Fairness between kinds costs nothing."** On a directory, 967 of 1,450 plans a second were in time. Kinds took turns and held equal shares, so the two dearer classes, which have several kinds each,
-got 77% of the answers. A client's requests now go by arrival, and a kind that keeps finishing within 150 ms may hold half of the lane whatever is free. The four classes now wait equally long in a closed loop, where their medians were 25 to 585 ms.
+got 77% of the answers. A client's requests now go by arrival, and a kind that keeps finishing within 150 ms may hold half of the lane whatever is free. The four classes now wait equally long in a closed loop, where their medians were 25 to 585 ms, and 1,106 of 1,270 were in time. The lower capacity is one run each, so it may be noise or a cost of the change.
 
 **"The capacity is one number."** The first run on the distant store showed 305 of 797 a second. But 797 was measured without commits and the overload had 48 a second, beside which a plan took about twice the processor time. Like for like it was 738.
 
@@ -65,18 +65,21 @@ now share the budget of one in ten. A client with nothing in flight there repeat
 
 ## Results
 
-Four cores, except where noted. `bench` used 3M files and no other load. Every answer that it checked was right. In the runs of commits on the distant store at 1 GiB, none of 24,067 refused commits was in the table, and all 35,401 acknowledged ones were.
+Four cores, except where noted. `bench` used 3M files and no other load. Only its two runs on a directory came after kinds stopped taking turns. Every answer that it checked was right. In the runs of commits on the distant store at 1 GiB, none of 24,067 refused commits was in the table, and all 35,401 acknowledged ones were.
 
 | Load | Capacity a second | In time | A second after the end |
 | --- | --- | --- | --- |
 | `bench`, plans, distant, 1 GiB | 797 | 93% | p99 62 ms, as before |
 | `bench`, plans, distant, 256 MiB, beside 47 commits and 12 other plans a second | 184 without those | 75% | p99 102 ms; 75 before |
-| `bench`, plans, directory, 1 GiB, with turns by kind | 1,450 | 67% | p99 38 ms; 18 before |
+| `bench`, plans, directory, 1 GiB | 1,270 | 87% | p99 15 ms; 17 before |
+| `bench`, plans, directory, 256 MiB | 880 | 88% | p99 50 ms, then 22; 25 before |
 | Plain plans, directory, 256 MiB, two cores | 76 | 78% | median 40 ms; 33 before |
 | Plain commits, distant, 1 GiB | 997 | 88% | median 282 ms, then 86; 80 before |
 | Plain commits, distant, 256 MiB | 562 | 103% | median 76 ms |
 | Plain commits, directory, 1 GiB, two cores | 1,196 | 82% | median 203 ms, then 9 |
 | Plain commits, directory, 256 MiB, two cores | 953 | 76% | median 12 ms |
+
+Plans on a directory miss the aim by a little. Two are refused for each that is served, and the load generator opens a connection for each that it gives up. The cost of that was not profiled.
 
 Commits miss the aim where the processor is their limit. Two are refused for each that is served, and a refused body of 30 KB must still be read. On two cores, the network threads went from 0.05 to 0.27 of a core,
 and the collector's from 0.13 to 0.43. Reading refused bodies in larger pieces might save a part of the first. It was not tried, since every stalled connection would hold the larger buffer.
