@@ -200,8 +200,8 @@ class BadRequestsTest {
     private static List<Path> stored() throws IOException {
         try (Stream<Path> files = Files.walk(Path.of(served.config().store()).getParent())) {
             return files.filter(Files::isRegularFile)
-                    // The coordinator writes these in the background, whatever is asked of it.
-                    .filter(file -> !file.toString().contains(".ledgerline-ballast"))
+                    // The ballast and the look at the store's clock are written in the background, whatever is asked.
+                    .filter(file -> !file.toString().contains("store/.ledgerline-"))
                     .sorted()
                     .toList();
         }
