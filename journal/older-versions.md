@@ -48,6 +48,9 @@ The main job, in which nearly every version was made during the run:
 
 The directory has not changed by more than runs differ: its time is the processor's. On the distant store, plain GETs fell from 28,472 to 10,537 and listings from 1,119 to 87.
 
+With 256 MiB, two coordinators and four such plans a second, the slowest of 80 took 129 ms and RSS peaked at 235 MiB.
+The same load collapsed twice on cores that other work overloaded eightfold, with plans queued for a minute behind the first indexes. The code before this change did not finish there either.
+
 That load flatters the copies on the disk. So a second test took a table of 21,600 commits, started a coordinator with an empty disk, and asked for 40 versions in turn.
 
 | versions | median before | worst before | median | worst |
