@@ -4,7 +4,9 @@ import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.io.IoScheduler.Kind;
 import dev.ledgerline.core.io.NoAnswerException;
 import dev.ledgerline.core.platform.IoClass;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +17,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a store's calls through an {@link IoScheduler}. Reads and the log's creates may be sent more than once. */
+/** Sends a store's calls through an {@link IoScheduler}. Reads, small uploads and the log's creates may be sent more than once. */
 final class ScheduledStore extends ForwardingStore {
     private static final int LISTED_NAME_BYTES = 400;
 
@@ -115,7 +117,27 @@ final class ScheduledStore extends ForwardingStore {
 
     @Override
     public void putFile(String name, Path source) {
-        once(name, source.toFile().length(), () -> inner.putFile(name, source));
+        // Commits wait for the runs of a checkpoint. The scheduler sends only small foreground files twice.
+        AtomicInteger sent = new AtomicInteger();
+        hedged(name, Kind.WRITE, source.toFile().length(), () -> {
+            if (sent.incrementAndGet() == 1) {
+                inner.putFile(name, source);
+            } else {
+                putAgain(name, source);
+            }
+            return true;
+        });
+    }
+
+    private void putAgain(String name, Path source) {
+        try {
+            byte[] bytes = Files.readAllBytes(source);
+            if (!inner.create(name, ByteBuffer.wrap(bytes)) && !holds(name, bytes)) {
+                throw StoreException.taken(location() + "/" + name);
+            }
+        } catch (IOException failure) {
+            throw StoreException.failed("upload", source.toString(), failure);
+        }
     }
 
     @Override

@@ -7,10 +7,16 @@ import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.store.StoreStep.Kind;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each test holds a create's first copy until its twin has been sent. */
 class HedgedCreateTest {
@@ -84,6 +90,18 @@ class HedgedCreateTest {
             assertThat(faulty.isDurable("marker")).isFalse();
             first.resume();
             created.join();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CREATE", "SYNC"})
+    void aStalledUploadOfASmallFileIsOvertaken(Kind stalled, @TempDir Path folder) throws IOException {
+        Path file = Files.write(folder.resolve("file"), new byte[] {1, 2});
+        try (Pause unused = faulty.pauseAt(stalled.of("run"))) {
+            store.putFile("run", file);
+
+            assertThat(faulty.isDurable("run")).isTrue();
+            assertThat(faulty.objects().read("run")).containsExactly(1, 2);
         }
     }
 
