@@ -3,6 +3,7 @@ package dev.ledgerline.core.commit;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.log.Receipts;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
@@ -14,7 +15,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -60,12 +60,9 @@ public final class KeySearch {
 
     /** The key's newest use. A repair can bring back an earlier one that had expired. */
     public @Nullable Receipt findIn(Layout layout) {
-        List<Receipt> receipts = layout.receipts();
-        for (int i = receipts.size() - 1; i >= 0; i--) {
-            Receipt receipt = receipts.get(i);
-            if (receipt.key().hashCode() == key.hashCode() && receipt.key().equals(key)) {
-                return receipt;
-            }
+        Receipt recent = Receipts.of(layout.receipts()).find(key);
+        if (recent != null) {
+            return recent;
         }
         for (DatedRun keys : layout.keys()) {
             if (!asked.contains(keys.id())) {

@@ -29,6 +29,12 @@ public final class RunRef {
     private final byte @Nullable [] inlineBytes;
     private volatile @Nullable Run inlineRun;
 
+    /** Set once, when an inline run's paths are in that index, which then lives as long as any of its runs. */
+    volatile @Nullable InlinePaths index;
+
+    /** Its number there. Written before {@link #index}. */
+    int numberInIndex;
+
     /** The footer is the only part's, or else the manifest's. */
     RunRef(RunId id, int rows, int parts, long bytes, long footerOffset, int footerLength, byte @Nullable [] inline) {
         this.id = id;

@@ -41,6 +41,8 @@ public final class PathSet {
     private final Asked asked = new Asked();
     private final Map<RunId, RoaringBitmap> found = new LinkedHashMap<>();
     private @Nullable KeyBatch fewKeys;
+    private Snapshot narrowed = Snapshot.EMPTY;
+    private List<RunRef> candidatesInNarrowed = List.of();
 
     /** @param sources runs in which a path that is repeated counts twice in the {@link #size}, and is found once */
     public PathSet(Storage storage, List<MaskedRun> sources) {
@@ -72,7 +74,7 @@ public final class PathSet {
         if (Rows.count(known) == size) {
             return known;
         }
-        search(snapshot.refs());
+        search(candidatesIn(snapshot));
         return knownLiveRowsIn(snapshot);
     }
 
@@ -99,7 +101,9 @@ public final class PathSet {
 
     /** About how many keys are still to be probed before {@link #liveRowsIn} can answer. */
     public long probesLeft(Snapshot snapshot) {
-        List<RunRef> targets = seemsAllFoundIn(snapshot) ? List.of() : unasked(snapshot.refs());
+        List<RunRef> targets = seemsAllFoundIn(snapshot)
+                ? List.of()
+                : unasked(fewKeys == null ? snapshot.refs() : candidatesIn(snapshot));
         return isCheaperFrom(targets) ? probesFrom(targets) : size * targets.size();
     }
 
@@ -131,13 +135,27 @@ public final class PathSet {
         if (size == 0) {
             return;
         }
-        List<RunRef> unasked = unasked(targets);
+        List<RunRef> candidates = candidates(targets);
+        List<RunRef> unasked = unasked(candidates);
         if (size <= FEW_KEYS) {
             unasked.forEach(this::searchFewKeys);
         } else {
             searchManyKeys(unasked.stream().filter(this::mayOverlap).toList());
         }
-        asked.add(targets);
+        asked.add(candidates);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private List<RunRef> candidatesIn(Snapshot snapshot) {
+        if (snapshot != narrowed) {
+            candidatesInNarrowed = candidates(snapshot.refs());
+            narrowed = snapshot;
+        }
+        return candidatesInNarrowed;
+    }
+
+    private List<RunRef> candidates(List<RunRef> targets) {
+        return size == 0 || size > FEW_KEYS ? targets : storage.runs().thatMayHold(targets, this::fewKeys);
     }
 
     private List<RunRef> unasked(List<RunRef> targets) {
@@ -203,13 +221,17 @@ public final class PathSet {
         return rows;
     }
 
-    private void searchFewKeys(RunRef target) {
+    private KeyBatch fewKeys() {
         if (fewKeys == null) {
             KeyBatch keys = new KeyBatch((int) size);
             fill(keys, new KeyMerge(sources, 0), FEW_KEYS, Integer.MAX_VALUE);
             fewKeys = keys;
         }
-        storage.runs().open(target).find(fewKeys, (key, row) -> found.computeIfAbsent(
+        return fewKeys;
+    }
+
+    private void searchFewKeys(RunRef target) {
+        storage.runs().open(target).find(fewKeys(), (key, row) -> found.computeIfAbsent(
                         target.id(), id -> new RoaringBitmap())
                 .add(row));
     }

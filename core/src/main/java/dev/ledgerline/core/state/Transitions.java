@@ -6,6 +6,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.log.Receipts;
 import dev.ledgerline.core.log.Shelf;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.run.RunId;
@@ -96,7 +97,8 @@ public final class Transitions {
             return emptied(state, state.version(), state.timeMillis(), identity, upkeep);
         } else if (entry instanceof Entry.EpochSkipped skipped) {
             Layout layout = state.layout();
-            return state.withLayout(layout.withReceipts(plus(layout.receipts(), List.of(skipped.receipt()))));
+            return state.withLayout(
+                    layout.withReceipts(Receipts.of(layout.receipts()).plus(skipped.receipt())));
         } else if (entry instanceof Entry.MergeOpened opened) {
             return openMerge(state, opened);
         } else if (entry instanceof Entry.MergeAbandoned abandoned) {
@@ -170,7 +172,7 @@ public final class Transitions {
                 plus(layout.removals(), removed),
                 layout.keys(),
                 layout.claims(),
-                plus(layout.receipts(), List.of(receipt)));
+                Receipts.of(layout.receipts()).plus(receipt));
     }
 
     private static TableState openMerge(TableState state, Entry.MergeOpened merge) {
@@ -221,7 +223,7 @@ public final class Transitions {
         if (!entry.fits(receipts) || avoided.test(run.id())) {
             return DatedRun.ids(layout.keys()).contains(run.id()) ? state : diverge(state);
         }
-        List<Receipt> unsaved = List.copyOf(receipts.subList((int) run.count(), receipts.size()));
+        List<Receipt> unsaved = Receipts.of(receipts).withoutFirst((int) run.count());
         return state.withLayout(
                 layout.withShelf(Shelf.KEYS, plus(layout.keys(), List.of(run))).withReceipts(unsaved));
     }

@@ -30,6 +30,9 @@ final class Scout {
     private final TableLog table;
     private final Storage storage;
     private final Predicate<RunId> isAtHand;
+    private volatile @Nullable AtHand atHand;
+
+    private record AtHand(long slot, List<RunRef> runs) {}
 
     Scout(TableLog table, Predicate<RunId> isAtHand) {
         this.table = table;
@@ -45,14 +48,25 @@ final class Scout {
             return null;
         }
         try {
-            List<RunRef> runs = state.files().refs().stream()
-                    .filter(run -> !run.isInline() && isAtHand.test(run.id()))
-                    .toList();
-            Findings findings = new Resolution(storage, change).findIn(runs);
+            Findings findings = new Resolution(storage, change).findIn(runsAtHand(state));
             return findings.bytes() <= MAX_BYTES ? findings : null;
         } catch (LedgerlineException e) {
             LOG.debug("Leaving the look-ups to the sequencer: {}", e.detail());
             return null;
         }
+    }
+
+    /** A busy table has a long tail to pass over, and many commits for each slot. */
+    private List<RunRef> runsAtHand(TableState state) {
+        AtHand known = atHand;
+        if (known == null || known.slot != state.slot()) {
+            known = new AtHand(
+                    state.slot(),
+                    state.files().refs().stream()
+                            .filter(run -> !run.isInline() && isAtHand.test(run.id()))
+                            .toList());
+            atHand = known;
+        }
+        return known.runs;
     }
 }
