@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks a table's sequencer for its last confirmed slots, and answers that question for others. Thread-safe. */
 public final class Feed {
-    /** Well below what a message between coordinators may hold. */
-    private static final long MAX_RECENT_BYTES = 2 << 20;
+    /** A little below what a message between coordinators may hold. */
+    private static final long MAX_RECENT_BYTES = 4 << 20;
 
     /** The answer comes from memory, so this is longer than a collection or a wait for a core. */
     private static final Duration PATIENCE = Duration.ofMillis(250);

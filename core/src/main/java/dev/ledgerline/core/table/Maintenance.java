@@ -4,6 +4,7 @@ import dev.ledgerline.core.platform.Daemons;
 import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.upkeep.Compactor.Lane;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class Maintenance implements AutoCloseable {
 
     /** Among many tables, one that seldom changes is followed only about once in so many commits. */
     private static final int COMMITS_PER_LOOK = 8;
+
+    /** After a look that finds more, a follower looks again at once, while the sequencer has the slots in memory. */
+    private static final int MANY_COMMITS = 16;
 
     /** However many tables are idle, the store is asked about one of them this often. */
     private static final Duration IDLE_LOOKS_APART = Duration.ofMillis(100);
@@ -100,9 +104,14 @@ public final class Maintenance implements AutoCloseable {
     }
 
     private Duration follow(OpenTable table) {
-        ledger.follow(table);
         TableLog log = table.log();
-        long quietMillis = log.nowMillis() - log.head().peek().timeMillis();
+        long versionBefore = log.head().peek().version();
+        ledger.follow(table);
+        TableState state = log.head().peek();
+        if (state.version() - versionBefore > MANY_COMMITS && !log.head().leads(state)) {
+            return Duration.ZERO;
+        }
+        long quietMillis = log.nowMillis() - state.timeMillis();
         // At random, so that the looks are spread out, and a store that falls silent is soon noticed.
         long idleMillis =
                 Math.floorMod(platform.randomLong(), 2 * IDLE_LOOKS_APART.toMillis() * Math.max(1, ledger.openCount()));

@@ -9,10 +9,9 @@ import java.util.List;
  *
  * @param reads small plans and look-ups. Every plan starts here, and moves to {@code streams} if it proves large
  * @param tasks like {@code reads}, for the pieces of a merge or of a split plan, which are asked for in bursts
- * @param commits small writes. Their threads sleep in the group commit, so there are many
+ * @param commits small writes. A commit gives its place up while it waits for the log, unless that takes long
  * @param peers calls from other coordinators. Were they in {@code commits}, two coordinators that pass writes to each
- *     other could fill both lanes and wait for ever. A sequencer holds each for two writes to the store, so their number limits
- *     its commits a second
+ *     other could fill both lanes and wait for ever.
  * @param followers other coordinators' questions for the end of a log, on which their plans wait
  * @param streams large plans
  * @param uploads large bodies of actions
@@ -54,7 +53,7 @@ public record Admission(
     private static final long HEAP_BYTES_PER_REQUEST = 80 << 10;
 
     public static Admission forHeap(long heapBytes) {
-        int writers = scaled(heapBytes, 5, 16, 256);
+        int writers = scaled(heapBytes, 10, 16, 256);
         int waiters = scaled(heapBytes, 0.2, 512, 8192);
         return new Admission(
                 new Lane("reads", scaled(heapBytes, 16, 8, 64), waiters, SHORT_WAIT)
@@ -62,7 +61,7 @@ public record Admission(
                         .sheddingAfter(WAIT_IN_OVERLOAD),
                 new Lane("tasks", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),
                 new Lane("commits", writers, waiters, SHORT_WAIT).sheddingAfter(WAIT_IN_OVERLOAD),
-                new Lane("peers", scaled(heapBytes, 3, 16, 512), waiters, SHORT_WAIT),
+                new Lane("peers", scaled(heapBytes, 8, 30, 256), waiters, SHORT_WAIT),
                 new Lane("followers", scaled(heapBytes, 20, 4, 64), waiters, SHORT_WAIT),
                 new Lane("streams", scaled(heapBytes, 40, 3, 32), waiters, LONG_WAIT),
                 new Lane("uploads", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT),

@@ -33,7 +33,7 @@ public final class Steps {
     /** Until then nobody looks, so a client that only stops sending after its request is served like any other. */
     static final Duration UNWATCHED_WAIT = Duration.ofMillis(500);
     /** From here on, a thread watches whether the sequencer is still there. */
-    private static final Duration SLOW_WRITE = Duration.ofMillis(300);
+    private static final Duration SLOW_WRITE = Duration.ofMillis(500);
 
     /** Its look-ups, its ticket and its call to the sequencer. */
     private static final int WAITING_WRITE_BYTES = 16 << 10;

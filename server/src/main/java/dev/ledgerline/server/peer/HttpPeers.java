@@ -56,7 +56,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
     private final Pings pings = new Pings(http, SILENCE);
     private final Pings lastChances = new Pings(http, Pings.INTERVAL);
 
-    /** With up to {@code callers} threads calling at once, there is always a connection left for a ping. */
+    /** @param callers how many threads may call at once */
     public HttpPeers(String self, @Nullable Tokens tokens, @Nullable SSLContext tls, int callers) {
         this.self = self;
         this.tokens = tokens;
@@ -111,8 +111,9 @@ public final class HttpPeers implements Peers, AutoCloseable {
     @Override
     public byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
         String query = "?term=" + question.term() + "&after=" + question.after();
-        Request request =
-                newRequest(address, table, PeerRoutes.SLOTS + query).timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
+        Request request = newRequest(address, table, PeerRoutes.SLOTS + query)
+                .tag(PeerRoutes.SLOTS)
+                .timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
         try {
             ContentResponse reply = new CompletableResponseListener(request, PeerRoutes.MAX_MESSAGE_BYTES)
                     .send()

@@ -65,6 +65,8 @@ final class Pings {
     private Ping send(String address) {
         CompletableFuture<Boolean> answered = new CompletableFuture<>();
         http.newRequest(address + PeerRoutes.PING)
+                // A pool of its own, so that it neither queues behind calls nor waits for a new connection.
+                .tag(PeerRoutes.PING)
                 .timeout(patience.toMillis(), TimeUnit.MILLISECONDS)
                 .send(result -> answered.complete(showsLife(address, result)));
         return new Ping(System.nanoTime(), answered);
