@@ -49,11 +49,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is overloaded or its store is failing. Its log says which."
 
-      # At eight intervals, commits wait for checkpoints.
+      # At eight intervals, commits wait for checkpoints. A busy table always has a few seconds' worth under way.
       - alert: LedgerlineCheckpointsBehind
         expr: >
           (ledgerline_checkpoint_lag_versions > 4 * ledgerline_checkpoint_interval_versions)
           and ledgerline_table_sequenced_here == 1
+          unless ledgerline_checkpoint_lag_versions < 5 * deriv(ledgerline_table_version[5m])
         for: 10m
         labels: { severity: warning }
         annotations:

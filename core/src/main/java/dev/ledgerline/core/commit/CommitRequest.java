@@ -102,6 +102,11 @@ public record CommitRequest(
         return new Receipt(key, ~change.digest(), version, timeMillis);
     }
 
+    /** Whether a coordinator made its runs for this request, so that no other commit can have them. */
+    boolean isFromLines() {
+        return columns != null;
+    }
+
     boolean isFor(TableState state) {
         return state.exists() && state.id().equals(tableId);
     }

@@ -36,6 +36,7 @@ public final class Committer {
     /** A large commit may take a little longer in its turn, since each new run costs it more. */
     private static final int PATHS_PER_QUICK_PROBE = 8;
 
+    private static final int FEW_PATHS = 256;
     private static final int MAX_APPS = 10_000;
 
     private final TableLog table;
@@ -64,7 +65,7 @@ public final class Committer {
     public Pending<CommitResult> begin(
             CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
         if (request.restoredVersion() != null) {
-            checkpointer.relieve();
+            checkpointer.relieve(0);
             return Pending.done(CommitResult.at(new Restore(table, gate, request, request.restoredVersion()).run()));
         }
         Attempt attempt = new Attempt(request, readCheck);
@@ -77,6 +78,7 @@ public final class Committer {
     private final class Attempt implements Proposal {
         private final CommitRequest request;
         private final Change change;
+        private final long inlineBytes;
         private final CommitOptions options;
         private final KeySearch key;
         private final Resolution resolution;
@@ -91,6 +93,7 @@ public final class Committer {
         Attempt(CommitRequest request, @Nullable ReadCheck readCheck) {
             this.request = request;
             this.change = request.change();
+            this.inlineBytes = change.inlineBytes();
             this.options = request.options();
             this.key = new KeySearch(table.storage(), request.key());
             this.resolution = new Resolution(table.storage(), change);
@@ -104,10 +107,12 @@ public final class Committer {
             if (!request.isFor(recent) || key.findIn(recent.layout()) != null || isStale(recent)) {
                 return;
             }
-            checkpointer.relieve();
-            resolution.prepare(recent.files());
-            isClaimed(recent);
-            resolution.adds().search(removalsToAvoid(recent));
+            checkpointer.relieve(inlineBytes);
+            TableState state = resolution.paths() <= FEW_PATHS
+                    ? table.storage().resources().cores().inTurn(this::lookUp)
+                    : lookUp();
+            isClaimed(state);
+            resolution.adds().search(removalsToAvoid(state));
             try {
                 singleUse.advance(table.head().peek());
                 followRead();
@@ -119,6 +124,14 @@ public final class Committer {
             }
             gate.pass();
             preparedMillis = table.clock().latestMillis();
+        }
+
+        /** Takes the newest state and returns it, since the commit may have waited. */
+        private TableState lookUp() {
+            TableState state = table.head().peek();
+            key.findIn(state.layout());
+            resolution.prepare(state.files());
+            return state;
         }
 
         private void followRead() {
@@ -134,7 +147,7 @@ public final class Committer {
 
         @Override
         public boolean isPreparedFor(TableState draft) {
-            boolean quick = !checkpointer.isBehind(draft)
+            boolean quick = !checkpointer.isBehind(draft, inlineBytes)
                     && resolution.probesLeft(draft.files())
                             <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
                     && singleUse.versionsBehind(draft) <= QUICK_VERSIONS
@@ -220,7 +233,8 @@ public final class Committer {
         }
 
         private void requireUnused(TableState draft) {
-            if (change.runs().anyMatch(run -> draft.layout().holds(run.id()))) {
+            if (!request.isFromLines()
+                    && change.runs().anyMatch(run -> draft.layout().holds(run.id()))) {
                 throw SingleUse.used();
             }
         }

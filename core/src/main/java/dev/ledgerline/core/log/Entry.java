@@ -5,7 +5,6 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.sort.Change;
@@ -74,14 +73,6 @@ public sealed interface Entry {
             @Nullable Epoch epoch,
             @Nullable Map<String, Long> restoredEpochs)
             implements Entry {
-        /** The bytes of the runs that travel in the log. */
-        public long inlineBytes() {
-            return change.runs()
-                    .filter(RunRef::isInline)
-                    .mapToLong(RunRef::bytes)
-                    .sum();
-        }
-
         public CommitInfo info() {
             return new CommitInfo(
                     version,

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /**
  * Shares the processors between small plans, large jobs and maintenance. Jobs are not preempted, so they should take a
@@ -40,6 +41,16 @@ public interface Cores extends AutoCloseable {
     void forEachBlocking(int count, IntConsumer job);
 
     /**
+     * Runs a short job on the caller, once a core is free of such jobs. Hundreds of request threads that all compute would
+     * starve the few that they depend on: the sequencer's turn, the network and the JVM's compilers. A job that waits for
+     * the store gives its place up.
+     */
+    <T> T inTurn(Supplier<T> job);
+
+    /** Begins a job that mostly waits for the store. It runs on the caller if no thread is free. */
+    <T> Future<T> submitBlocking(Callable<T> job);
+
+    /**
      * Queues a long job for the one background thread. Its failure is logged.
      *
      * @return false if the queue is full or closed, so that the job will not run
@@ -56,7 +67,12 @@ public interface Cores extends AutoCloseable {
     void close();
 
     static Cores pool(int threads) {
-        return new PooledCores(threads);
+        return pool(threads, 0);
+    }
+
+    /** With {@code storeThreads} that may wait for the store, if that is more than one loop uses. */
+    static Cores pool(int threads, int storeThreads) {
+        return new PooledCores(threads, storeThreads);
     }
 
     /** Runs everything at once on the calling thread. */

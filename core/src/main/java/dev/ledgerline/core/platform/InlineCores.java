@@ -4,6 +4,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** No threads: every job runs on its caller, in order. */
 final class InlineCores implements Cores {
@@ -33,6 +34,16 @@ final class InlineCores implements Cores {
         for (int index = 0; index < count; index++) {
             job.accept(index);
         }
+    }
+
+    @Override
+    public <T> Future<T> submitBlocking(Callable<T> job) {
+        return submit(Priority.BULK, job);
+    }
+
+    @Override
+    public <T> T inTurn(Supplier<T> job) {
+        return job.get();
     }
 
     @Override

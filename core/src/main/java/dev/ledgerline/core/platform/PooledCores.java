@@ -1,5 +1,8 @@
 package dev.ledgerline.core.platform;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -17,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -24,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * the store after all keeps its thread, and a new thread takes the core.
  */
 final class PooledCores implements Cores {
-    private static final int STORE_THREADS = 32;
+    private static final int STORE_THREADS_PER_LOOP = 32;
 
     /** Each has a stack and a job's buffers. Beyond this, a job keeps its core, and callers run their loops alone. */
     private static final int DISPLACED_THREADS_PER_CORE = 8;
@@ -33,20 +37,27 @@ final class PooledCores implements Cores {
     private static final long LONGEST_YIELD_NANOS = 2_000_000;
     private static final long YIELD_STEP_NANOS = 200_000;
 
+    /** By then the others are probably waiting for a disk or for memory. */
+    private static final Duration LONGEST_WAIT_FOR_TURN = Duration.ofMillis(500);
+
     private final JobQueue queue = new JobQueue();
     private final int count;
     private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
     private final Semaphore displaceable;
-    private final ThreadPoolExecutor storeThreads = executor("store", 0, STORE_THREADS, new SynchronousQueue<>());
+    private final Semaphore turns;
+    private final ThreadPoolExecutor storeThreads;
     private final ThreadPoolExecutor backgroundThread =
             executor("background", 1, 1, new ArrayBlockingQueue<>(BACKGROUND_QUEUE_JOBS));
     private final AtomicInteger urgentInFlight = new AtomicInteger();
 
-    PooledCores(int count) {
+    PooledCores(int count, int storeThreads) {
         if (count < 1) {
             throw new IllegalArgumentException("A pool needs at least one thread.");
         }
         this.count = count;
+        this.turns = new Semaphore(count);
+        this.storeThreads =
+                executor("store", 0, Math.max(STORE_THREADS_PER_LOOP, storeThreads), new SynchronousQueue<>());
         this.displaceable = new Semaphore(DISPLACED_THREADS_PER_CORE * count);
         for (int core = 0; core < count; core++) {
             startThread(core);
@@ -120,10 +131,32 @@ final class PooledCores implements Cores {
         }
         Loop loop = new Loop(count, job);
         int workers = 1;
-        while (workers < Math.min(count, STORE_THREADS) && offer(storeThreads, Trace.carry(loop::runRemaining))) {
+        while (workers < Math.min(count, STORE_THREADS_PER_LOOP)
+                && offer(storeThreads, Trace.carry(loop::runRemaining))) {
             workers++;
         }
         loop.complete(Platform.system());
+    }
+
+    @Override
+    public <T> T inTurn(Supplier<T> job) {
+        if (!turns.tryAcquire()
+                && !Trace.get(Phase.PERMIT, () -> Platform.system().acquire(turns, LONGEST_WAIT_FOR_TURN))) {
+            return job.get();
+        }
+        List<T> result = new ArrayList<>(1);
+        StoreWaits.holding(turns::release, () -> result.add(job.get()));
+        return result.get(0);
+    }
+
+    @Override
+    public <T> Future<T> submitBlocking(Callable<T> job) {
+        FutureTask<T> task = new FutureTask<>(job);
+        IoClass ioClass = IoClass.current();
+        if (!offer(storeThreads, () -> ioClass.run(task))) {
+            task.run();
+        }
+        return task;
     }
 
     @Override

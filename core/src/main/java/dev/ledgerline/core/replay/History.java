@@ -32,7 +32,10 @@ public final class History {
 
     private static final long LEG_TAIL_BYTES = 4 << 20;
     private static final int LEG_STORED_RUNS = 128;
-    /** The longest tail that a sequencer allows, and a round of full slots. */
+    /** The longest tail that a sequencer allows, which is for small commits whose checkpoints are under way. */
+    public static final long LONGEST_TAIL_BYTES = 32 << 20;
+
+    /** The longest tail that a sequencer allows between two checkpoints, and a round of full slots. */
     private static final long REPLAY_BYTES = 16 << 20;
 
     private final Storage storage;
@@ -78,8 +81,11 @@ public final class History {
                 new CacheKey(this, head.createdSlot(), version, head.upkeep().damaged(), found);
         Cache cache = storage.resources().cache();
         TableState cached = cache.peek(key);
+        long sinceNewestRoot = version - head.upkeep().checkpointVersion();
+        long replayBytes = REPLAY_BYTES
+                + (head.exists() && sinceNewestRoot > head.definition().checkpointInterval() ? LONGEST_TAIL_BYTES : 0);
         try (Allowance.Share share =
-                storage.resources().replays().take(cached == null ? REPLAY_BYTES : bytesOf(cached))) {
+                storage.resources().replays().take(cached == null ? replayBytes : bytesOf(cached))) {
             TableState state =
                     cached != null ? cached : cache.get(key, () -> replayPast(head, version, found), History::bytesOf);
             share.keep(bytesOf(state));
@@ -140,10 +146,10 @@ public final class History {
     }
 
     /**
-     * Like {@link #replayTo}, but from {@code root} if that is the checkpoint before {@code version} and no damage is
-     * known. That saves the three requests that would find it.
+     * Like {@link #replayTo}, but from {@code root}, which saves the three requests that would find it. Returns null
+     * unless that is the checkpoint before {@code version} and no damage is known.
      */
-    public TableState replayOnFrom(TableState root, TableState head, long version) {
+    public @Nullable TableState replayOnFrom(TableState root, TableState head, long version) {
         if (root.createdSlot() == head.createdSlot()
                 && root.version() == version - head.definition().checkpointInterval()
                 && root.slot() >= Math.max(head.firstSlot(), head.upkeep().repairedSlot())
@@ -154,7 +160,7 @@ public final class History {
                 LOG.debug("Looking for another root: {}", e.detail());
             }
         }
-        return replayTo(head, version, Set.of());
+        return null;
     }
 
     /** The newest root of the table of {@code head} at or before {@code slot}, or else its version 0. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * objects that nothing names yet, so its memory is bounded however long the log is.
  */
 public final class Replay {
-    /** Well above anything that a sequencer lets the tail grow to. */
+    /** Well above anything that a sequencer lets the tail grow to between two checkpoints. */
     private static final long MAX_TAIL_BYTES = 16 << 20;
 
     private static final int MAX_PRIVATE_RUNS = 128;

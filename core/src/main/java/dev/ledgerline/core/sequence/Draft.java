@@ -47,7 +47,7 @@ final class Draft {
             TableState next = state;
             for (Entry entry : decided) {
                 next = transitions.apply(next, entry);
-                bytes += entry instanceof Entry.Commit commit ? commit.inlineBytes() : 0;
+                bytes += entry instanceof Entry.Commit commit ? commit.change().inlineBytes() : 0;
             }
             entries.addAll(decided);
             state = next;

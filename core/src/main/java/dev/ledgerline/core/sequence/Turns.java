@@ -18,6 +18,13 @@ public final class Turns {
         }
     }
 
+    /** The same limit, for one who polls. */
+    public static void requirePatience(long waitedNanos, String activity) {
+        if (waitedNanos > PATIENCE.toNanos()) {
+            throw tooLong(activity);
+        }
+    }
+
     static LedgerlineException tooLong(String activity) {
         return LedgerlineException.busy("The coordinator has been " + activity + " for " + PATIENCE.toSeconds()
                 + " s; the store may be slow. Try again.");

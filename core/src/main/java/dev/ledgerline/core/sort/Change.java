@@ -51,6 +51,11 @@ public record Change(List<RunRef> adds, List<RunRef> removes, boolean dataChange
         return Stream.concat(adds.stream(), removes.stream());
     }
 
+    /** The bytes of the runs that travel in the log. */
+    public long inlineBytes() {
+        return runs().filter(RunRef::isInline).mapToLong(RunRef::bytes).sum();
+    }
+
     public long addCount() {
         return rows(adds);
     }

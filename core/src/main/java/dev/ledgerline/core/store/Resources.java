@@ -31,6 +31,8 @@ public record Resources(
     /** Each thread has a stack and small buffers that nothing reserves, so a small heap cannot serve many. */
     private static final long HEAP_BYTES_PER_THREAD = 12L << 20;
 
+    private static final long HEAP_BYTES_PER_STORE_THREAD = 5L << 20;
+    private static final int MOST_STORE_THREADS = 96;
     private static final int ALWAYS_AFFORDABLE_THREADS = 4;
 
     /** Takes {@code heapBytes} as the part of the heap that is the core's. */
@@ -61,7 +63,8 @@ public record Resources(
     }
 
     private static Cores coresFor(long heapBytes) {
-        return Cores.pool(threadsFor(heapBytes, Runtime.getRuntime().availableProcessors()));
+        return Cores.pool(threadsFor(heapBytes, Runtime.getRuntime().availableProcessors()), (int)
+                Math.min(MOST_STORE_THREADS, heapBytes / HEAP_BYTES_PER_STORE_THREAD));
     }
 
     /** One for each processor, as far as the heap allows. */

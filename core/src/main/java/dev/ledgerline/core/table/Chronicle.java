@@ -36,7 +36,7 @@ final class Chronicle {
         table.versions().forEachWhile(head, first - 1, Math.min(last, head.version()), commit -> {
             Change change = commit.change();
             found.add(new CommitView(commit.info(), head.definition(), open(change.adds()), open(change.removes())));
-            return bytes.addAndGet(VIEW_BYTES + commit.inlineBytes()) < COMMITS_AT_ONCE_BYTES;
+            return bytes.addAndGet(VIEW_BYTES + commit.change().inlineBytes()) < COMMITS_AT_ONCE_BYTES;
         });
         return found;
     }

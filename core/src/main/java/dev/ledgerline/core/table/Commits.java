@@ -19,11 +19,15 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Puts together the requests that make a version, and sends them to the sequencer. Thread-safe. */
 final class Commits {
     /** Background work pauses for commits up to this size. */
     private static final int URGENT_ACTIONS = 256;
+    /** Up to here, parsing takes about a millisecond. */
+    private static final int SHORT_BODY_BYTES = 128 << 10;
+
     /** These mean that nothing was written, and may come from an old definition. */
     private static final Set<ErrorCode> REFUSALS =
             Set.of(ErrorCode.BAD_REQUEST, ErrorCode.NOT_FOUND, ErrorCode.CONFLICT);
@@ -85,10 +89,13 @@ final class Commits {
     }
 
     private Change read(TableState state, byte[] lines, int length) {
-        try (ChangeBuilder builder = newChange(state)) {
-            builder.feed(lines, 0, length);
-            return builder.finish();
-        }
+        Supplier<Change> parse = () -> {
+            try (ChangeBuilder builder = newChange(state)) {
+                builder.feed(lines, 0, length);
+                return builder.finish();
+            }
+        };
+        return length <= SHORT_BODY_BYTES ? storage.resources().cores().inTurn(parse) : parse.get();
     }
 
     private Pending<CommitResult> send(TableState state, CommitRequest commit) {

@@ -8,6 +8,7 @@ import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.state.TableState;
@@ -39,7 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Ledger implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
-    private static final long MAX_TAIL_BYTES = 8 << 20;
     private static final Duration STORE_SILENCE = Duration.ofSeconds(1);
     private static final Duration RESTORE_BALLAST_EVERY = Duration.ofMinutes(1);
 
@@ -175,7 +175,7 @@ public final class Ledger implements AutoCloseable {
                         .noneMatch(table -> table.log().leadership().hasBeenStuckFor(STORE_SILENCE));
     }
 
-    /** Writes at most one checkpoint for each table. Returns whether there was any to write. */
+    /** Writes the oldest checkpoints that are due in each table. Returns whether there was any to write. */
     public boolean checkpointDue() {
         return forEachTable(Chores::checkpoint);
     }
@@ -311,6 +311,6 @@ public final class Ledger implements AutoCloseable {
 
     /** The tails of all tables together stay within a small part of the memory. */
     private long maxTailBytes() {
-        return Math.min(MAX_TAIL_BYTES, resources.memory().totalBytes() / 8 / Math.max(1, tables.count()));
+        return Math.min(History.LONGEST_TAIL_BYTES, resources.memory().totalBytes() / 6 / Math.max(1, tables.count()));
     }
 }

@@ -3,27 +3,23 @@ package dev.ledgerline.core.upkeep;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.replay.Relayout;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.replay.Roots;
 import dev.ledgerline.core.sequence.NotSequencerException;
-import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.Turns;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Upkeep;
-import dev.ledgerline.core.store.CorruptException;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,25 +33,47 @@ import org.slf4j.LoggerFactory;
 public final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
     private static final int MAX_CHECKPOINTS_BEHIND = 8;
-    private static final int MOST_AT_ONCE = 4;
+
+    /** Only small commits go on beyond this, so that a replay from the root before them stays within its allowance. */
+    private static final long TAIL_BYTES_FOR_LARGE_COMMITS = 8 << 20;
+
+    private static final Duration POLL = Duration.ofMillis(20);
     private static final int ATTEMPTS = 3;
+    private static final String ACTIVITY = "writing a checkpoint";
 
     private final TableLog table;
     private final Storage storage;
     private final LongSupplier maxTailBytes;
-    private final Previews previews;
     private final Lock working;
+    private final TailGauge headTail = new TailGauge();
+    private final TailGauge draftTail = new TailGauge();
 
     /** Guarded by {@link #working}. */
-    private @Nullable TableState lastRoot;
+    private final CheckpointPipeline pipeline;
 
-    /** @param maxTailBytes past which commits wait; the tail is folded at half of that, checkpoint or not */
+    /** Measures a tail once for each slot, since every commit asks. */
+    private static final class TailGauge {
+        private record Reading(long slot, long bytes) {}
+
+        private volatile Reading last = new Reading(-1, 0);
+
+        long bytesOf(TableState state) {
+            Reading reading = last;
+            if (reading.slot != state.slot()) {
+                reading = new Reading(state.slot(), state.layout().tailBytes());
+                last = reading;
+            }
+            return reading.bytes;
+        }
+    }
+
+    /** @param maxTailBytes which commits wait so as not to pass; the tail is folded well before, checkpoint or not */
     public Checkpointer(TableLog table, LongSupplier maxTailBytes, Previews previews) {
-        this.previews = previews;
         this.table = table;
         this.storage = table.storage();
         this.maxTailBytes = maxTailBytes;
         this.working = storage.platform().newLock();
+        this.pipeline = new CheckpointPipeline(table, previews);
     }
 
     /** Whether {@link #runDue} has anything to do. */
@@ -63,27 +81,63 @@ public final class Checkpointer {
         return table.head().leads(state)
                 && (state.upkeep().hasDiverged()
                         || state.isCheckpointDue()
-                        || state.layout().tailBytes() > maxTailBytes.getAsLong() / 2);
+                        || !pipeline.isIdle()
+                        || state.layout().tailBytes() > tailBytesForLargeCommits() / 2);
     }
 
-    /** Whether commits must wait for checkpoints. */
-    public boolean isBehind(TableState state) {
-        long behind = state.version() - state.upkeep().checkpointVersion();
+    /** Whether a commit of {@code inlineBytes} must be kept out of {@code draft} until checkpoints have caught up. */
+    public boolean isBehind(TableState draft, long inlineBytes) {
+        return exceeds(draft, draftTail, 2 * MAX_CHECKPOINTS_BEHIND, tailBytesFor(draft, inlineBytes));
+    }
+
+    /** Leaves room for the commits that are on their way to the log, since sending those back costs more than a wait. */
+    private boolean isNearlyBehind(TableState head, long inlineBytes) {
+        return exceeds(head, headTail, MAX_CHECKPOINTS_BEHIND, tailBytesFor(head, inlineBytes) * 3 / 4) && isDue(head);
+    }
+
+    private boolean exceeds(TableState state, TailGauge tail, long checkpointsNotBegun, long tailBytes) {
+        long begun = Math.max(state.upkeep().checkpointVersion(), pipeline.newestVersionUnderWay());
         return state.exists()
-                && (behind > (long) MAX_CHECKPOINTS_BEHIND * state.definition().checkpointInterval()
-                        || state.layout().tailBytes() > maxTailBytes.getAsLong());
+                && (state.version() - begun
+                                > checkpointsNotBegun * state.definition().checkpointInterval()
+                        || tail.bytesOf(state) > tailBytes);
+    }
+
+    private long tailBytesFor(TableState state, long inlineBytes) {
+        boolean isSmall = state.isCheckpointDue()
+                && inlineBytes * state.definition().checkpointInterval() <= TAIL_BYTES_FOR_LARGE_COMMITS / 2;
+        return isSmall ? maxTailBytes.getAsLong() : tailBytesForLargeCommits();
+    }
+
+    private long tailBytesForLargeCommits() {
+        return Math.min(TAIL_BYTES_FOR_LARGE_COMMITS, maxTailBytes.getAsLong());
     }
 
     /** Does the oldest piece of work that is due. Returns whether there was one. */
     public boolean runDue() {
-        return stepIf(this::isDue);
+        if (!isDue(table.head().peek())) {
+            return false;
+        }
+        Turns.await(working, ACTIVITY);
+        return stepAndUnlock(this::isDue);
     }
 
-    /** Slows a committer down, by having it do or await the checkpoints that have fallen behind. */
-    public void relieve() {
-        boolean stepped = isBehind(table.head().peek());
-        while (stepped) {
-            stepped = Trace.get(Phase.CHECKPOINT, () -> stepIf(state -> isBehind(state) && isDue(state)));
+    /** Slows a committer of {@code inlineBytes} down, by having it do or await the checkpoints that have fallen behind. */
+    public void relieve(long inlineBytes) {
+        Predicate<TableState> needed = state -> isNearlyBehind(state, inlineBytes);
+        Platform platform = storage.platform();
+        long sinceNanos = platform.nanoTime();
+        // Whoever is at work holds the lock until some roots are written, and the tail shrinks before that.
+        while (needed.test(table.head().peek())) {
+            try (Trace.Span unused = Trace.enter(Phase.CHECKPOINT)) {
+                if (working.tryLock()) {
+                    stepAndUnlock(needed);
+                    sinceNanos = platform.nanoTime();
+                } else {
+                    Turns.requirePatience(platform.nanoTime() - sinceNanos, ACTIVITY);
+                    platform.sleep(POLL);
+                }
+            }
         }
     }
 
@@ -91,13 +145,19 @@ public final class Checkpointer {
     public long checkpointNow() {
         working.lock();
         try {
+            long askedSlot = -1;
             for (int attempt = 0; attempt < ATTEMPTS; ) {
                 TableState state = table.head().current();
+                askedSlot = askedSlot < 0 ? state.slot() : askedSlot;
+                RootName root = Roots.newestOf(state);
                 if (!table.head().leads(state)) {
                     throw new NotSequencerException();
-                } else if (state.upkeep().hasDiverged() || state.isCheckpointDue()) {
+                } else if (state.isCheckpointDue() && root != null && root.slot() > askedSlot) {
+                    // On a busy table, another is always due.
+                    return root.version();
+                } else if (state.upkeep().hasDiverged() || state.isCheckpointDue() || !pipeline.isIdle()) {
                     step(state);
-                } else if (write(List.of(state))) {
+                } else if (pipeline.write(state)) {
                     return state.version();
                 } else {
                     attempt++;
@@ -122,11 +182,7 @@ public final class Checkpointer {
         }
     }
 
-    private boolean stepIf(Predicate<TableState> needed) {
-        if (!needed.test(table.head().peek())) {
-            return false;
-        }
-        Turns.await(working, "writing a checkpoint");
+    private boolean stepAndUnlock(Predicate<TableState> needed) {
         try {
             TableState state = table.head().peek();
             if (!needed.test(state)) {
@@ -140,88 +196,21 @@ public final class Checkpointer {
     }
 
     private void step(TableState head) {
-        if (head.upkeep().hasDiverged()) {
+        if (!pipeline.isIdle()) {
+            // If that fails, the next step starts again from the newest root.
+            pipeline.writeDue();
+        } else if (head.upkeep().hasDiverged()) {
             repair();
         } else if (!head.isCheckpointDue()) {
             // A fold that landed after a due version would take that checkpoint's inputs away.
             Adoption.submit(
                     table,
                     List.of(Relayout.foldingTail(storage, head, head.slot())),
-                    sameTableAs(head).and(draft -> !draft.isCheckpointDue()));
-        } else if (!write(dueStates(head))) {
+                    CheckpointPipeline.sameTableAs(head).and(draft -> !draft.isCheckpointDue()));
+        } else if (!pipeline.writeDue()) {
             // A predecessor may have folded the due version's tail and crashed. A later version does as well.
-            write(List.of(table.head().peek()));
+            pipeline.write(table.head().peek());
         }
-    }
-
-    /** The states of the oldest versions that are due, as far as they can be replayed. */
-    private List<TableState> dueStates(TableState head) {
-        List<TableState> due = new ArrayList<>();
-        TableState before = lastRoot;
-        int interval = head.definition().checkpointInterval();
-        try {
-            for (long version = head.nextCheckpoint();
-                    version <= head.version() && due.size() < MOST_AT_ONCE;
-                    version += interval) {
-                before = before == null
-                        ? table.history().replayTo(head, version, Set.of())
-                        : table.history().replayOnFrom(before, head, version);
-                due.add(before);
-            }
-        } catch (CorruptException e) {
-            LOG.warn("{} Passing over a checkpoint of {}.", e.detail(), table.name());
-        }
-        return due;
-    }
-
-    /**
-     * Writes a root for each of {@code states}, which ascend. They share every wait for the store, so a busy table's
-     * checkpoints keep up however slow that is. Returns false if the log did not take their runs.
-     */
-    private boolean write(List<TableState> states) {
-        if (states.isEmpty() || states.stream().anyMatch(state -> state.upkeep().hasDiverged())) {
-            return false;
-        }
-        List<Relayout> folds = fold(states);
-        TableState[] roots = new TableState[states.size()];
-        for (int i = 0; i < roots.length; i++) {
-            TableState root = Relayout.applyAll(folds.subList(0, i + 1), states.get(i), storage);
-            if (root == null) {
-                return false;
-            }
-            roots[i] = root;
-        }
-        if (!previews.showDuring(folds, () -> Adoption.submit(table, folds, sameTableAs(states.get(0))))) {
-            return false;
-        }
-
-        storage.resources()
-                .cores()
-                .forEachBlocking(roots.length, i -> roots[i] = table.roots().write(roots[i]));
-        lastRoot = roots[roots.length - 1];
-        table.sequencer()
-                .submit(Proposal.upkeep(Stream.of(roots)
-                        .<Entry>map(root -> new Entry.Checkpointed(root.version(), root.slot()))
-                        .toList()));
-        return true;
-    }
-
-    /** A fold names its keys only by their versions, which a later table of this name has too. */
-    private static Predicate<TableState> sameTableAs(TableState state) {
-        return draft -> draft.createdSlot() == state.createdSlot();
-    }
-
-    private List<Relayout> fold(List<TableState> states) {
-        long bornSlot = table.head().peek().slot();
-        Relayout[] folds = new Relayout[states.size()];
-        storage.resources()
-                .cores()
-                .forEachBlocking(
-                        folds.length,
-                        i -> folds[i] = i == 0
-                                ? Relayout.foldingTail(storage, states.get(i), bornSlot)
-                                : Relayout.foldingTailSince(storage, states.get(i - 1), states.get(i), bornSlot));
-        return List.of(folds);
     }
 
     /** Makes this process's way around damage everyone's, and writes a root that does not need the damaged object. */
@@ -243,6 +232,6 @@ public final class Checkpointer {
             throw LedgerlineException.busy("Cleanup overtook the repair of " + table.name() + ". Try again.");
         }
         LOG.info("Repaired {}", table.name());
-        write(List.of(table.head().peek()));
+        pipeline.write(table.head().peek());
     }
 }

@@ -30,6 +30,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out what {@link CompactionPolicy} chooses, in two lanes so that small merges never wait for a large one. */
 public final class Compactor {
@@ -40,10 +41,15 @@ public final class Compactor {
     private static final int JOBS_OFFERED_AT_ONCE = 8;
 
     private static final int MIN_UNSAVED_DEAD_ROWS = 256;
-    /**
-     * A merge of records keeps only one core busy, so with this much memory a full rewrite has it run beside the
-     * files'.
-     */
+    private static final int BITMAPS_AT_ONCE = 4;
+
+    /** A checkpoint's runs are smaller, and their merges are too frequent to wait for those of larger ones. */
+    private static final int NEWEST_RUN_ROWS = 4096;
+
+    /** Jobs that merge nothing go before a merge of fewer runs than this. */
+    private static final int URGENCY_OF_QUICK_JOBS = 16;
+
+    /** With this much memory for maintenance, jobs of different kinds run side by side. */
     private static final long SIDE_BY_SIDE_BYTES = 32 << 20;
 
     public enum Lane {
@@ -64,13 +70,27 @@ public final class Compactor {
     /** Inputs of the merges under way, and runs that cannot be read. */
     private final Set<RunId> unavailable = ConcurrentHashMap.newKeySet();
 
-    private record Job(List<RunId> inputs, long rows, boolean mergesFiles, Supplier<Relayout> work) {
-        Job(List<RunId> inputs, long rows, Supplier<Relayout> work) {
-            this(inputs, rows, false, work);
-        }
+    /** On a busy table each of these is always due, and each job waits for the store twice. */
+    private enum Kind {
+        DEAD_ROWS,
+        NEWEST_FILES,
+        FILES,
+        REMOVALS,
+        KEYS
+    }
 
+    private record Job(Kind kind, List<RunId> inputs, long rows, Supplier<List<Relayout>> work) {
         Lane lane() {
             return Lane.of(rows);
+        }
+
+        boolean mergesFiles() {
+            return kind == Kind.NEWEST_FILES || kind == Kind.FILES;
+        }
+
+        /** The job with the most inputs goes first, so that no kind of run piles up while another keeps the lane busy. */
+        int urgency() {
+            return rows == 0 ? URGENCY_OF_QUICK_JOBS : inputs.size();
         }
     }
 
@@ -97,18 +117,17 @@ public final class Compactor {
         return Objects.requireNonNull(previews.get(lane));
     }
 
-    /** Does one job of {@code lane}, or several if workers can take them. Returns whether there was any. */
+    /** Does one job of {@code lane}, and meanwhile those that can run beside it. Returns whether there was any. */
     public boolean runDue(Lane lane) {
         Lock lock = Objects.requireNonNull(lanes.get(lane));
         if (!lock.tryLock()) {
             return false;
         }
         try {
-            TableState state = table.head().peek();
-            if (!table.head().leads(state) || !state.exists() || state.upkeep().hasDiverged()) {
-                return false;
+            if (lane == Lane.SMALL && hasRoomForSeveral()) {
+                return SideBySide.run(storage, this::nextSmallJob);
             }
-            List<Job> jobs = jobs(state).filter(job -> job.lane() == lane).toList();
+            List<Job> jobs = dueJobs(lane).toList();
             List<Job> offered = lane == Lane.LARGE && offers.hasWorkers()
                     ? jobs.stream()
                             .filter(Job::mergesFiles)
@@ -125,6 +144,21 @@ public final class Compactor {
         }
     }
 
+    private Map.@Nullable Entry<Kind, Runnable> nextSmallJob(Set<Kind> running) {
+        return dueJobs(Lane.SMALL)
+                .filter(job -> !running.contains(job.kind()))
+                .findFirst()
+                .map(job -> Map.<Kind, Runnable>entry(job.kind(), () -> run(job)))
+                .orElse(null);
+    }
+
+    private Stream<Job> dueJobs(Lane lane) {
+        TableState state = table.head().peek();
+        return table.head().leads(state) && state.exists() && !state.upkeep().hasDiverged()
+                ? jobs(state).filter(job -> job.lane() == lane)
+                : Stream.empty();
+    }
+
     /**
      * Rewrites every stored run, and then writes a checkpoint that shares nothing with earlier ones. Returns its
      * version.
@@ -136,7 +170,7 @@ public final class Compactor {
             checkpointer.checkpointNow();
             TableState start = table.current();
             List<Runnable> halves = List.of(() -> rewriteFiles(start), () -> rewriteRecords(start));
-            if (storage.resources().memory().shareBytes(MemoryBudget.Use.MAINTENANCE) >= SIDE_BY_SIDE_BYTES) {
+            if (hasRoomForSeveral()) {
                 storage.resources().cores().forEachBlocking(halves.size(), i -> halves.get(i)
                         .run());
             } else {
@@ -184,8 +218,8 @@ public final class Compactor {
         unavailable.addAll(job.inputs());
         RunId damaged = null;
         try {
-            Relayout done = job.work().get();
-            previews(Lane.SMALL).showDuring(List.of(done), () -> Adoption.submit(table, done));
+            List<Relayout> done = job.work().get();
+            previews(Lane.SMALL).showDuring(done, () -> Adoption.submit(table, done, state -> true));
         } catch (CorruptException e) {
             damaged = RunId.ofObject(e.objectName());
             throw e;
@@ -201,37 +235,56 @@ public final class Compactor {
     private Stream<Job> jobs(TableState state) {
         long nowMillis = table.clock().earliestMillis();
         List<Job> jobs = new ArrayList<>();
-        for (LiveRun run : state.files().runs()) {
-            if (hasManyUnsavedDeadRows(run)) {
-                jobs.add(new Job(
-                        List.of(),
-                        0,
-                        () -> Relayout.ofFiles(state.slot(), Rewrite.savingDeadRows(storage, run, state.slot()))));
-            }
+        List<LiveRun> unsaved = state.files().runs().stream()
+                .filter(Compactor::hasManyUnsavedDeadRows)
+                .sorted(Comparator.comparingInt(run -> -run.dead().recent().getCardinality()))
+                .limit(hasRoomForSeveral() ? BITMAPS_AT_ONCE : 1)
+                .toList();
+        if (!unsaved.isEmpty()) {
+            jobs.add(new Job(Kind.DEAD_ROWS, List.of(), 0, () -> saveDeadRows(unsaved, state.slot())));
         }
         List<DatedRun> expiredKeys = state.layout().keys().stream()
                 .filter(run -> run.hasExpired(state.definition().keyRetention(), nowMillis))
                 .toList();
         if (!expiredKeys.isEmpty()) {
             jobs.add(new Job(
-                    DatedRun.ids(expiredKeys), 0, () -> Relayout.droppingRecords(Shelf.KEYS, expiredKeys, slot())));
+                    Kind.KEYS,
+                    DatedRun.ids(expiredKeys),
+                    0,
+                    () -> List.of(Relayout.droppingRecords(Shelf.KEYS, expiredKeys, slot()))));
         }
         for (List<LiveRun> inputs : CompactionPolicy.forFiles(state.files(), id -> !unavailable.contains(id))) {
             long rows = inputs.stream().mapToLong(LiveRun::liveRows).sum();
+            Kind kind = rows / inputs.size() < NEWEST_RUN_ROWS ? Kind.NEWEST_FILES : Kind.FILES;
             jobs.add(new Job(
-                    inputs.stream().map(LiveRun::id).toList(), rows, true, () -> mergeFiles(inputs, priorityOf(rows))));
+                    kind,
+                    inputs.stream().map(LiveRun::id).toList(),
+                    rows,
+                    () -> List.of(mergeFiles(inputs, priorityOf(rows)))));
         }
         for (Shelf shelf : Shelf.values()) {
             for (List<DatedRun> inputs :
                     CompactionPolicy.forRecords(shelf, state, nowMillis, id -> !unavailable.contains(id))) {
                 long rows = inputs.stream().mapToLong(run -> run.ref().rows()).sum();
-                jobs.add(new Job(DatedRun.ids(inputs), rows, () -> mergeRecords(shelf, inputs, priorityOf(rows))));
+                jobs.add(new Job(
+                        shelf == Shelf.KEYS ? Kind.KEYS : Kind.REMOVALS,
+                        DatedRun.ids(inputs),
+                        rows,
+                        () -> List.of(mergeRecords(shelf, inputs, priorityOf(rows)))));
             }
         }
-        // The job with the most inputs first, so that no kind of run piles up while another keeps the lane busy.
-        return jobs.stream()
-                .sorted(Comparator.comparingInt(job ->
-                        job.rows() == 0 ? Integer.MIN_VALUE : -job.inputs().size()));
+        return jobs.stream().sorted(Comparator.comparingInt(Job::urgency).reversed());
+    }
+
+    private List<Relayout> saveDeadRows(List<LiveRun> runs, long bornSlot) {
+        Relayout[] saved = new Relayout[runs.size()];
+        storage.resources()
+                .cores()
+                .forEachBlocking(
+                        saved.length,
+                        i -> saved[i] =
+                                Relayout.ofFiles(bornSlot, Rewrite.savingDeadRows(storage, runs.get(i), bornSlot)));
+        return List.of(saved);
     }
 
     /**
@@ -269,6 +322,10 @@ public final class Compactor {
 
     private Relayout mergeRecords(Shelf shelf, List<DatedRun> inputs, Cores.Priority priority) {
         return IoClass.UPKEEP.call(() -> Relayout.mergingRecords(storage, shelf, inputs, slot(), priority));
+    }
+
+    private boolean hasRoomForSeveral() {
+        return storage.resources().memory().shareBytes(MemoryBudget.Use.MAINTENANCE) >= SIDE_BY_SIDE_BYTES;
     }
 
     private long slot() {

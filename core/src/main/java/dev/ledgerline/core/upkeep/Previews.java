@@ -81,13 +81,17 @@ public final class Previews {
 
     /** Returns after {@code prepareHere}, once the others are ready too or have had their time. Callers take turns. */
     void show(RunRef run, Runnable prepareHere) {
+        if (run.rows() < FEWEST_ROWS) {
+            prepareHere.run();
+            return;
+        }
         turn.lock();
         try {
-            current = run.rows() >= FEWEST_ROWS ? run : null;
+            current = run;
             prepareHere.run();
             long deadline = platform.nanoTime()
                     + PATIENCE.plus(PATIENCE_PER_ROW.multipliedBy(run.rows())).toNanos();
-            while (current != null && isAwaited(run) && platform.nanoTime() - deadline < 0) {
+            while (isAwaited(run) && platform.nanoTime() - deadline < 0) {
                 platform.sleep(POLL);
             }
         } finally {

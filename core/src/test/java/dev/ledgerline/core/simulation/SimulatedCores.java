@@ -3,12 +3,16 @@ package dev.ledgerline.core.simulation;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.platform.Platform;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** Runs a takeover's calls to the store side by side, so that its fences land in any order, and all else in turn. */
 final class SimulatedCores implements Cores {
@@ -60,6 +64,34 @@ final class SimulatedCores implements Cores {
     @Override
     public void forEach(Priority priority, int count, IntConsumer job) {
         inline.forEach(priority, count, job);
+    }
+
+    @Override
+    public <T> T inTurn(Supplier<T> job) {
+        return job.get();
+    }
+
+    @Override
+    public <T> Future<T> submitBlocking(Callable<T> job) {
+        CompletableFuture<T> outcome = new CompletableFuture<>() {
+            /** A real wait would stop the whole simulation. */
+            @Override
+            public T get() throws InterruptedException, ExecutionException {
+                while (!isDone()) {
+                    platform.sleep(Duration.ofMillis(1));
+                }
+                return super.get();
+            }
+        };
+        IoClass ioClass = IoClass.current();
+        platform.start(() -> ioClass.run(() -> {
+            try {
+                outcome.complete(job.call());
+            } catch (Exception e) {
+                outcome.completeExceptionally(e);
+            }
+        }));
+        return outcome;
     }
 
     @Override
