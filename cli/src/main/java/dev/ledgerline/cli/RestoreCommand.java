@@ -2,7 +2,6 @@ package dev.ledgerline.cli;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
-import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.AtOptions;
 import dev.ledgerline.command.Progress;
@@ -30,13 +29,9 @@ final class RestoreCommand extends TableCommand {
         TableInfo wanted = table.describe(at.at());
         TableClient same = table.withId(wanted.id());
         long earlier = wanted.version();
-        List<Field> columns = same.describe().schema();
+        List<String> added = same.describe().definition().columnsNotIn(wanted.definition());
         long restored = Progress.during("Restoring", () -> same.restore(earlier, write.options()));
         output.printVersion("Restored version " + earlier + " as", restored);
-        List<String> added = columns.stream()
-                .map(Field::name)
-                .filter(name -> wanted.definition().column(name).isEmpty())
-                .toList();
         if (!added.isEmpty()) {
             System.err.println("A restore does not remove columns, so these stay although version " + earlier
                     + " lacked them: " + String.join(", ", added) + ".");

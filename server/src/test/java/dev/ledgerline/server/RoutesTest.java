@@ -191,6 +191,19 @@ class RoutesTest {
     }
 
     @Test
+    void aRestoreNamesTheColumnsThatStay() {
+        String table = served.create("widened");
+        served.commit(table, adds(0, 1));
+        served.send("PATCH " + table, "{\"addColumns\":[{\"name\":\"later\",\"type\":\"long\"}]}")
+                .expect(200);
+
+        assertThat(served.send("POST " + table + "/restore", "{\"version\":1}").json())
+                .hasToString("{\"version\":3,\"keptColumns\":[\"later\"]}");
+        assertThat(served.send("POST " + table + "/restore", "{\"version\":2}").json())
+                .hasToString("{\"version\":4}");
+    }
+
+    @Test
     void theHistoryAndTheFeedTellWhatEachVersionDid() {
         String table = served.create("history");
         served.send("POST " + table + "/commits?author=ingest-7", adds(0, 2)).expect(200);

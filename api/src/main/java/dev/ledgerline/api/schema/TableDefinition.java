@@ -96,6 +96,14 @@ public record TableDefinition(
         return new TableDefinition(columns, partitionBy, checkpointInterval, retention, keyRetention, root);
     }
 
+    /** The names of the columns that {@code earlier} lacks. */
+    public List<String> columnsNotIn(TableDefinition earlier) {
+        return schema.stream()
+                .map(Field::name)
+                .filter(name -> earlier.column(name).isEmpty())
+                .toList();
+    }
+
     public TableDefinition withCheckpointInterval(int interval) {
         return new TableDefinition(schema, partitionBy, interval, retention, keyRetention, root);
     }

@@ -1,6 +1,9 @@
 package dev.ledgerline.server.routes;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.table.Table;
@@ -18,6 +21,11 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
             "?version&readVersion&where&isolation&operation&author&app&epoch&refuseRemoved";
 
     record RestoreRequest(@Nullable Long version) {}
+
+    /** @param keptColumns those that the table has and the restored version lacked */
+    record RestoreReply(
+            long version,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> keptColumns) {}
 
     List<Route> routes() {
         return List.of(
@@ -47,8 +55,27 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
             if (request.version() == null) {
                 throw LedgerlineException.badRequest("Say which \"version\" to restore.");
             }
-            Tables.sendVersion(exchange, 200, tables.open(exchange).restore(request.version(), options));
+            Table table = tables.open(exchange);
+            long version = table.restore(request.version(), options);
+            exchange.sendJson(200, new RestoreReply(version, columnsAdded(table, request.version(), version)));
         });
+    }
+
+    /** The restore has been made, so a failure to read must neither hide that nor promise that nothing was written. */
+    private static List<String> columnsAdded(Table table, long from, long to) {
+        try {
+            return table.describe(At.version(to))
+                    .definition()
+                    .columnsNotIn(table.describe(At.version(from)).definition());
+        } catch (LedgerlineException e) {
+            if (e.code() == ErrorCode.VERSION_EXPIRED || e.code() == ErrorCode.NOT_FOUND) {
+                return List.of();
+            }
+            throw new LedgerlineException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The restore is version " + to + ", but reading it back failed: " + e.detail(),
+                    e);
+        }
     }
 
     private static CommitOptions optionsOf(Exchange exchange) {
