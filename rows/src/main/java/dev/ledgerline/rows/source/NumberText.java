@@ -136,18 +136,18 @@ final class NumberText {
     /** A number in Java's spelling as the boxed primitive or {@link BigDecimal} that suits {@code type}. */
     static Object typed(String text, String plain, DataType type) {
         try {
-            if (type == Primitive.FLOAT) {
-                return (float) inRange(Float.parseFloat(plain), plain);
-            }
-            if (type != Primitive.DOUBLE) {
+            boolean isFloat = type == Primitive.FLOAT;
+            if (!isFloat && type != Primitive.DOUBLE) {
                 return exact(new BigDecimal(plain), type);
             }
-            double nearest = inRange(Double.parseDouble(plain), plain);
+            double nearest = inRange(isFloat ? Float.parseFloat(plain) : Double.parseDouble(plain), plain);
             // A fraction may round, but two long ids must not become one.
-            if (Math.abs(nearest) >= 0x1p53 && isDigits(plain) && !survivesDouble(new BigDecimal(plain), nearest)) {
+            if (Math.abs(nearest) >= (isFloat ? 0x1p24 : 0x1p53)
+                    && isDigits(plain)
+                    && !survives(new BigDecimal(plain), nearest)) {
                 throw new ArithmeticException();
             }
-            return nearest;
+            return isFloat ? (Object) (float) nearest : (Object) nearest;
         } catch (ArithmeticException | NumberFormatException e) {
             throw BadValue.of(text, "does not fit the type " + type + " without losing digits.");
         }
@@ -159,12 +159,14 @@ final class NumberText {
 
     /** Whether the nearest double, printed to as many digits, gives the same number. */
     static boolean survivesDouble(BigDecimal number, double nearest) {
-        int digits = (number.precision() > DOUBLE_DIGITS ? number.stripTrailingZeros() : number).precision();
-        return digits <= DOUBLE_DIGITS
-                || new BigDecimal(nearest)
-                                .round(new MathContext(digits, RoundingMode.HALF_EVEN))
-                                .compareTo(number)
-                        == 0;
+        return number.precision() <= DOUBLE_DIGITS
+                || number.stripTrailingZeros().precision() <= DOUBLE_DIGITS
+                || survives(number, nearest);
+    }
+
+    private static boolean survives(BigDecimal number, double nearest) {
+        MathContext digits = new MathContext(number.stripTrailingZeros().precision(), RoundingMode.HALF_EVEN);
+        return new BigDecimal(nearest).round(digits).compareTo(number) == 0;
     }
 
     private static Object exact(BigDecimal number, DataType type) {

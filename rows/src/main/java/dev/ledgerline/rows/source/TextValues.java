@@ -42,8 +42,8 @@ final class TextValues {
      */
     @Nullable
     Object convert(Object value, DataType type) {
-        if (type == Primitive.STRING && value instanceof String) {
-            return value;
+        if (type == Primitive.STRING && value instanceof String text) {
+            return wellFormed(text);
         }
         if (value instanceof Cells.Blank || (value instanceof String text && text.isBlank())) {
             boolean canBeEmpty = type == Primitive.STRING || type == Primitive.BINARY;
@@ -57,7 +57,7 @@ final class TextValues {
             throw BadValue.of(value, "is nested, but the type is " + type + ".");
         }
         if (type == Primitive.STRING) {
-            return value.toString();
+            return wellFormed(value.toString());
         }
         String text = value.toString().strip();
         if (Types.isNumber(type)) {
@@ -69,6 +69,17 @@ final class TextValues {
             return time(text, type);
         }
         return type == Primitive.BOOLEAN ? truth(text) : bytes(text);
+    }
+
+    /** JSON can spell half of a character, as programs do that cut a text short. UTF-8 would hold a question mark. */
+    private static String wellFormed(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isSurrogate(text.charAt(i)) && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
+                throw BadValue.of(
+                        text, "has half of a character, such as an emoji that was cut. Remove its \\u escape.");
+            }
+        }
+        return text;
     }
 
     private Object time(String text, DataType type) {

@@ -62,6 +62,8 @@ class CellMeaningTest {
             a decimal(20,2)    | a~1E+11                |       | may have lost digits
             a long             | a~12E3                 |       | it needs a string column
             a double           | a~9007199254740993     |       | does not fit the type double
+            a float            | a~16777217             |       | does not fit the type float
+            a string           | {"a":"cut \\ud83d"}    |       | half of a character
             a double; b double | a;b~12,5;53.551        |       | '53.551' is 53.551 with --decimal-point and 53551 with
             a double; b double | a→b~1.250→1~12,5→2     |       | line 2: in the column 'a', '1.250' is
             a double; b double | a;b~1.250;1            |       | --decimal-point
