@@ -43,6 +43,12 @@
       <artifactId>jsqlparser</artifactId>
       <version>5.4</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.parquet</groupId>
+      <artifactId>parquet-format-structures</artifactId>
+      <version>${parquet.version}</version>
+      <optional>true</optional>
+    </dependency>
     <!-- Only the message definitions: plans are written from the heap, with no Arrow allocator. -->
     <dependency>
       <groupId>org.apache.arrow</groupId>

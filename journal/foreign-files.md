@@ -17,7 +17,11 @@ Appends, merge sources, queries and rewrites now share one set of conversions, a
 
 It has a price. A query over 50,000 files of 100 rows took 7.9, 5.8 and 5.0 s before and 9.1, 6.7 and 8.0 s after, and 16 core-seconds became 25. Those were cold processes on a machine with a load average near 70.
 Each distinct layout also costs a query of its own: 1,200 files with 1,200 layouts took 22 s against 1.9. Writing short lists into the SQL, in place of a variable each, brought that to 12 s.
-An `optimize` of those files, each with an extra column of its own, did not end in 100 s. I left that, since the result has 1,200 columns too.
+A query now groups files by the table's columns alone, since DuckDB finds columns by name. That took those 1,200 files from 22.9 core-seconds to 3.9.
+In the query of 50,000 files, a profile puts little more than one of 23 core-seconds in the Java code that reads footers, so I found nothing plain to mend there.
+
+An `optimize` of the 1,200 files, each with an extra column of its own, did not end in 100 s: each layout's query spelled out all 1,200 extra columns, which makes 1.4 million expressions.
+One query now holds about 1,024 of those, and further files go into another new file. The run takes 21 s on a busy machine and leaves 38 files; the next two runs leave 8 and 4.
 
 On the 24 public Delta tables that can be imported and have their data files, queries print what they printed before, also after `optimize`.
 
@@ -32,6 +36,8 @@ The same copy mends a fault that a file from Spark's legacy format showed: DuckD
 The rule is Spark's own: a file is legacy if Spark before 3.0 wrote it (3.1 for INT96), or if it has the key that the mode `LEGACY` leaves. Java's `GregorianCalendar` is that calendar, so no table of offsets is needed.
 Spark wrote 20,000 dates and timestamps between the years 1 and 2028, in eight zones and both encodings, each beside its true number. Every date came back right, and every timestamp in seven zones.
 In Manila the timestamps before 1900 were off by 8 s, and three by 232 s. Spark writes by tables that were computed ahead of time, and it seems that the time zone database has since corrected that city's local mean time. Only Spark's own tables would undo that.
+
+A list of the zones that agree would hold for one JDK and one Spark alone. So old timestamps are now converted only in zones with a fixed offset, where no table matters, and are refused in all others.
 
 Before version 3.2 Spark did not record its zone, and it reads such a file in the reader's. That is a guess, so a timestamp before 1900 in such a file is refused.
 

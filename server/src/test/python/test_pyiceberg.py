@@ -65,9 +65,12 @@ class Fixture:
     def add(self, rows: pa.Table, **partition: object) -> Path:
         file = self.folder / f"{uuid.uuid4()}.parquet"
         pq.write_table(rows, file)
+        return self.commit(file, None, partition)
+
+    def commit(self, file: Path, stats: object, partition: dict[str, object]) -> Path:
         values = {name: text_of(value) for name, value in partition.items()}
         action = {"path": file.name, "size": file.stat().st_size, "partitionValues": values}
-        call("POST", self.name + "/commits", {"add": action})
+        call("POST", self.name + "/commits", {"add": action | ({"stats": json.dumps(stats)} if stats else {})})
         return file
 
     def load(self) -> Table:
@@ -92,6 +95,50 @@ class PyIcebergTest(unittest.TestCase):
 
         with self.assertRaisesRegex(BadRequestError, file.name):
             table.load().scan().count()
+
+    def test_a_column_of_another_type_is_refused(self) -> None:
+        for kind, stored in {
+            "decimal(9,2)": pa.array([Decimal("1.234")], pa.decimal128(9, 3)),
+            "byte": pa.array([300], pa.int32()),
+            "long": pa.array([datetime(2026, 12, 1)]),
+            "timestamp": pa.array([1], pa.timestamp("ns", "UTC")),
+        }.items():
+            with self.subTest(kind):
+                table = Fixture({"id": "long", "v": kind}, [])
+                table.add(pa.table({"id": pa.array([1], pa.int32()), "v": stored}))
+
+                with self.assertRaisesRegex(BadRequestError, "stores the column 'v' as"):
+                    table.load().scan().to_arrow()
+                self.assertEqual(table.load().scan(selected_fields=("id",)).to_arrow().to_pylist(), [{"id": 1}])
+
+    def test_the_legacy_calendar_is_refused_unless_statistics_rule_out_old_values(self) -> None:
+        first = datetime(1900, 1, 1, tzinfo=UTC)
+        for kind, value, minimum, served in (
+            ("date", date(1582, 10, 15), "1582-10-15", True),
+            ("date", date(1582, 10, 14), "1582-10-04", False),
+            ("date", date(2026, 12, 1), None, False),
+            ("timestamp", first, "1900-01-01T00:00:00Z", True),
+            ("timestamp", first.replace(year=1899), "1899-01-01T00:00:00Z", False),
+        ):
+            with self.subTest(value=value):
+                table = Fixture({"v": kind}, [])
+                file = table.folder / "old.parquet"
+                pq.write_table(pa.table({"v": [value]}, metadata={"org.apache.spark.version": "2.4.8"}), file)
+                table.commit(file, minimum and {"minValues": {"v": minimum}}, {})
+
+                if served:
+                    self.assertEqual(table.load().scan().to_arrow().to_pylist(), [{"v": value}])
+                else:
+                    self.assertRaisesRegex(BadRequestError, "legacy calendar", table.load().scan().to_arrow)
+
+    def test_a_filter_on_decimals_from_old_arrow_is_refused(self) -> None:
+        table = Fixture({"price": "decimal(5,2)"}, [])
+        file = table.add(pa.table({"price": pa.array([Decimal("2.00")], pa.decimal128(5, 2))}))
+        writer = pq.read_metadata(file).created_by.encode()
+        file.write_bytes(file.read_bytes().replace(writer, b"parquet-cpp version 1.5.1".ljust(len(writer))))
+
+        self.assertEqual(len(table.load().scan().to_arrow()), 1)
+        self.assertRaisesRegex(BadRequestError, "false bounds", table.load().scan("price = 2.00").to_arrow)
 
     def test_structs_and_columns_in_another_order_are_read_by_name(self) -> None:
         box = {"type": "struct", "fields": [{"name": "w", "type": "long"}]}

@@ -24,6 +24,7 @@ class ArchitectureTest {
             "io",
             "store",
             "run",
+            "parquet",
             "action",
             "sort",
             "condition",

@@ -49,6 +49,17 @@ public final class ExportCommand implements Callable<Integer> {
         }
         System.out.printf(
                 "Exported version %d of %s to %s: %,d files.%n", result.version(), table, target, result.files());
+        if (result.misleadingPath() != null) {
+            System.err.println(
+                    "The path " + result.misleadingPath()
+                            + " does not give its file's partition values, so Polars would"
+                            + " misread it. The log therefore uses column mapping, which Spark and Delta Kernel read, and Polars and"
+                            + " delta-rs refuse. For those two, copy the rows of such files with 'ledgerline append', and remove the files.");
+        }
+        if (result.files() > DeltaExport.MOST_OPENED_FILES) {
+            System.err.println(
+                    "The table has too many files for the export to check their types. 'ledgerline verify --data' does.");
+        }
         return 0;
     }
 }

@@ -3,6 +3,8 @@ package dev.ledgerline.spark;
 import dev.ledgerline.client.DataFile;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.paths.SparkPath;
@@ -24,12 +26,20 @@ import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
 
-/** On an executor, fetches a slice's files and hands them to Spark's own Parquet reader. */
+/**
+ * On an executor, fetches a slice's files and hands them to Spark's own Parquet reader.
+ *
+ * @param unfiltered skips no row groups, for files whose footers may be wrong
+ * @param stored the columns that are read from the files, under their physical names
+ */
 record SliceReaders(
         PartitionReaderFactory parquet,
+        PartitionReaderFactory unfiltered,
+        StructType stored,
         StructType constants,
         FileColumns hidden,
-        @Nullable UnknownColumns unknown) implements PartitionReaderFactory {
+        @Nullable UnknownColumns unknown)
+        implements PartitionReaderFactory {
     /** Passing over a file would give a wrong answer, and lose its rows for good in a rewrite. */
     private static final Map<String, String> STRICT =
             Map.of("ignoreMissingFiles", "false", "ignoreCorruptFiles", "false");
@@ -45,22 +55,26 @@ record SliceReaders(
         Layout layout = columns.layout();
         scala.collection.immutable.Seq<org.apache.spark.sql.catalyst.expressions.Expression> none =
                 scala.collection.immutable.List$.MODULE$.empty();
-        ParquetScan scan = new ParquetScan(
-                spark,
-                hadoop,
-                null,
-                layout.fileSchema(),
-                Schemas.physical(columns.stored(), layout.schema()),
-                columns.constant(),
-                rowGroupFilters,
-                new CaseInsensitiveStringMap(STRICT),
-                Option.empty(),
-                none,
-                none,
-                new org.apache.spark.sql.connector.read.VariantExtraction[0]);
+        StructType stored = Schemas.physical(columns.stored(), layout.schema());
+        Function<Filter[], PartitionReaderFactory> readers = filters -> new ParquetScan(
+                        spark,
+                        new Configuration(hadoop),
+                        null,
+                        layout.fileSchema(),
+                        stored,
+                        columns.constant(),
+                        filters,
+                        new CaseInsensitiveStringMap(STRICT),
+                        Option.empty(),
+                        none,
+                        none,
+                        new org.apache.spark.sql.connector.read.VariantExtraction[0])
+                .createReaderFactory();
+        PartitionReaderFactory filtered = readers.apply(rowGroupFilters);
+        PartitionReaderFactory unfiltered = rowGroupFilters.length == 0 ? filtered : readers.apply(new Filter[0]);
         UnknownColumns unknown =
                 forRewrite ? new UnknownColumns(layout.writtenSchema(), new SerializableConfiguration(hadoop)) : null;
-        return new SliceReaders(scan.createReaderFactory(), columns.constant(), FileColumns.of(layout), unknown);
+        return new SliceReaders(filtered, unfiltered, stored, columns.constant(), FileColumns.of(layout), unknown);
     }
 
     @Override
@@ -70,22 +84,25 @@ record SliceReaders(
 
     @Override
     public PartitionReader<InternalRow> createReader(InputPartition slice) {
-        return parquet.createReader(fetch((Slice) slice));
+        return read((Slice) slice, PartitionReaderFactory::createReader);
     }
 
     @Override
     public PartitionReader<ColumnarBatch> createColumnarReader(InputPartition slice) {
-        return parquet.createColumnarReader(fetch((Slice) slice));
+        return read((Slice) slice, PartitionReaderFactory::createColumnarReader);
     }
 
-    private FilePartition fetch(Slice slice) {
+    private <T> T read(Slice slice, BiFunction<PartitionReaderFactory, FilePartition, T> open) {
         String folder = slice.table().location();
         List<DataFile> files = slice.fetch();
         if (unknown != null) {
             files.forEach(file -> unknown.requireNoneIn(file.location(folder)));
         }
-        return new FilePartition(
-                0, files.stream().map(file -> partitioned(file, folder)).toArray(PartitionedFile[]::new));
+        boolean reliable = FooterCheck.requireTypes(folder, files, Schemas.fields(stored));
+        return open.apply(
+                reliable ? parquet : unfiltered,
+                new FilePartition(
+                        0, files.stream().map(file -> partitioned(file, folder)).toArray(PartitionedFile[]::new)));
     }
 
     private PartitionedFile partitioned(DataFile file, String folder) {

@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -142,6 +148,50 @@ class NewColumnsTest extends OnSpark {
 
         assertThat(rows("SELECT id, note FROM ledger.early"))
                 .containsExactly("{\"id\":10,\"note\":\"x\"}", "{\"id\":2}", "{\"id\":30}");
+    }
+
+    @Test
+    void aFileWithAnotherTypeIsRefusedWhereSparkWouldChangeItsValues() throws Exception {
+        sql("CREATE TABLE ledger.mistyped (id BIGINT, small TINYINT, box STRUCT<price: DECIMAL(9,2)>)");
+        commitFile("mistyped", "1 id, 300 small, named_struct('price', 1.234) box");
+
+        assertThatThrownBy(() -> rows("SELECT small FROM ledger.mistyped"))
+                .hasStackTraceContaining("stores the column 'small' as");
+        assertThatThrownBy(() -> rows("SELECT box FROM ledger.mistyped"))
+                .hasStackTraceContaining("'box.price' as a decimal(4,3)");
+        assertThat(rows("SELECT id FROM ledger.mistyped")).containsExactly("{\"id\":1}");
+    }
+
+    @Test
+    void falseBoundsInAnUnreliableFooterHideNoRow() throws Exception {
+        sql("CREATE TABLE ledger.unreliable (id INT)");
+        commitFile("unreliable", "5 id");
+        Path file = Path.of(
+                client.table("unreliable").describe().location(),
+                paths("unreliable", null).get(0));
+        byte[] bytes = Files.readAllBytes(file);
+        int length = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+        int start = bytes.length - 8 - length;
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, start, length));
+        byte[] nine = {9, 0, 0, 0};
+        footer.getRow_groups()
+                .get(0)
+                .getColumns()
+                .get(0)
+                .getMeta_data()
+                .getStatistics()
+                .setMin(nine)
+                .setMax(nine)
+                .setMin_value(nine)
+                .setMax_value(nine);
+        footer.setCreated_by(footer.getCreated_by().replace("parquet-mr", "parquet-xy"));
+        ByteArrayOutputStream changed = new ByteArrayOutputStream();
+        Util.writeFileMetaData(footer, changed);
+        assertThat(changed.size()).isEqualTo(length);
+        System.arraycopy(changed.toByteArray(), 0, bytes, start, length);
+        Files.write(file, bytes);
+
+        assertThat(rows("SELECT id FROM ledger.unreliable WHERE id = 5")).containsExactly("{\"id\":5}");
     }
 
     /** Commits a file of one row as it is. */

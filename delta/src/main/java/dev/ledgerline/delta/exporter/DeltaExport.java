@@ -9,6 +9,7 @@ import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.delta.log.LogListing;
@@ -19,9 +20,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.parquet.example.data.Group;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -29,7 +32,11 @@ import org.roaringbitmap.RoaringBitmap;
  * comes first, and readers pass over one that lacks a part, so a log that they can read is whole.
  */
 public final class DeltaExport {
+    /** Each file that is opened costs a request, so of a larger table only the suspect ones are. */
+    public static final int MOST_OPENED_FILES = 20_000;
+
     private static final int PART_FILES = 1 << 17;
+    private static final int CHECKED_TOGETHER = 1 << 10;
     /** A leaf's three statistics in a batch, with their text. */
     private static final int LEAF_BYTES = 64;
 
@@ -38,10 +45,10 @@ public final class DeltaExport {
     private final Store target;
     private final Resources resources;
     private final LongConsumer progress;
-    private final DeltaSchema schema;
     private final Workers workers;
 
-    public record Result(long version, long files) {}
+    /** A {@code misleadingPath} does not give its file's partition values, and has turned column mapping on. */
+    public record Result(long version, long files, @Nullable String misleadingPath) {}
 
     /** Rows of one run, dead ones included. */
     private record Slice(MaskedRun run, int from, int to) {}
@@ -52,7 +59,6 @@ public final class DeltaExport {
         this.target = target;
         this.resources = resources;
         this.progress = progress;
-        schema = new DeltaSchema(view.definition());
         workers = new Workers(resources);
     }
 
@@ -76,10 +82,12 @@ public final class DeltaExport {
             throw occupied();
         }
         long files = view.files().stream().mapToLong(MaskedRun::liveRows).sum();
+        String misleadingPath = checkFiles(files <= MOST_OPENED_FILES);
+        DeltaSchema schema = new DeltaSchema(view.definition(), misleadingPath != null);
         long now = resources.platform().nowMillis();
         List<Map<String, Object>> header =
                 List.of(Map.of("protocol", schema.protocol()), Map.of("metaData", schema.metadata(now)));
-        int parts = writeCheckpoint(header);
+        int parts = writeCheckpoint(schema, header);
 
         Map<String, Object> info = Map.of("timestamp", now, "operation", "CONVERT", "engineInfo", "Ledgerline");
         publish(
@@ -90,12 +98,26 @@ public final class DeltaExport {
             last.put("parts", parts);
         }
         publish(LogListing.FOLDER + "_last_checkpoint", List.of(last));
-        return new Result(view.version(), files);
+        return new Result(view.version(), files, misleadingPath);
+    }
+
+    private @Nullable String checkFiles(boolean opensAll) {
+        Store imported =
+                Stores.open(Objects.requireNonNullElse(view.definition().root(), tableFolder));
+        ReaderCheck check =
+                new ReaderCheck(view.definition(), Stores.open(tableFolder), imported, target.location(), opensAll);
+        List<List<Slice>> parts = check.isNeeded() ? planParts(CHECKED_TOGETHER) : List.of();
+        workers.run(parts.size(), draw -> {
+            for (int next = draw.getAsInt(); next >= 0; next = draw.getAsInt()) {
+                forEachBatch(parts.get(next), check::inspect);
+            }
+        });
+        return check.misleadingPath();
     }
 
     /** Returns the number of parts. The first holds the header. */
-    private int writeCheckpoint(List<Map<String, Object>> header) {
-        List<List<Slice>> parts = planParts();
+    private int writeCheckpoint(DeltaSchema schema, List<Map<String, Object>> header) {
+        List<List<Slice>> parts = planParts(PART_FILES);
         workers.run(parts.size(), draw -> {
             for (int next = draw.getAsInt(); next >= 0; next = draw.getAsInt()) {
                 int number = next;
@@ -110,22 +132,22 @@ public final class DeltaExport {
                             if (number == 0) {
                                 header.forEach(action -> part.accept(CheckpointRows.of(action)));
                             }
-                            copy(parts.get(number), part);
+                            copy(schema, parts.get(number), part);
                         });
             }
         });
         return parts.size();
     }
 
-    private List<List<Slice>> planParts() {
+    private List<List<Slice>> planParts(int partFiles) {
         List<List<Slice>> parts = new ArrayList<>();
         parts.add(new ArrayList<>());
-        int room = PART_FILES;
+        int room = partFiles;
         for (MaskedRun run : view.files()) {
             for (int from = 0; from < run.run().rows(); ) {
                 if (room == 0) {
                     parts.add(new ArrayList<>());
-                    room = PART_FILES;
+                    room = partFiles;
                 }
                 int rows = Math.min(room, run.run().rows() - from);
                 parts.get(parts.size() - 1).add(new Slice(run, from, from + rows));
@@ -136,8 +158,15 @@ public final class DeltaExport {
         return parts;
     }
 
-    private void copy(List<Slice> slices, Consumer<Group> part) {
+    private void copy(DeltaSchema schema, List<Slice> slices, Consumer<Group> part) {
         CheckpointRows adds = new CheckpointRows(schema.withPhysicalNames(), this::uriOf);
+        forEachBatch(slices, batch -> {
+            adds.write(batch, part);
+            progress.accept(batch.rows());
+        });
+    }
+
+    private void forEachBatch(List<Slice> slices, Consumer<RowBatch> action) {
         BlockReader reader = new BlockReader();
         RowBatch batch = new RowBatch();
         int batchRows = (int) Math.max(
@@ -153,8 +182,7 @@ public final class DeltaExport {
             for (int from = 0; from < rows.length; from += batchRows) {
                 batch.clear();
                 reader.readRows(slice.run().run(), rows, from, Math.min(rows.length, from + batchRows), batch);
-                adds.write(batch, part);
-                progress.accept(batch.rows());
+                action.accept(batch);
             }
         }
     }

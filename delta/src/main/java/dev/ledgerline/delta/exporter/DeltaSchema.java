@@ -21,10 +21,12 @@ final class DeltaSchema {
     private final List<Field> columns;
     private int greatestId;
 
-    DeltaSchema(TableDefinition table) {
+    /** @param misleadingPaths turns column mapping on, under which no reader may take values from paths */
+    DeltaSchema(TableDefinition table, boolean misleadingPaths) {
         this.table = table;
-        mapped = Fields.all(table.schema()).stream()
-                .anyMatch(field -> !field.physicalName().equals(field.name()));
+        mapped = misleadingPaths
+                || Fields.all(table.schema()).stream()
+                        .anyMatch(field -> !field.physicalName().equals(field.name()));
         greatestId = Fields.greatestMappingId(table.schema());
         columns = Fields.map(table.schema(), this::exported);
     }

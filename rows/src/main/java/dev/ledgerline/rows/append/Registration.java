@@ -7,19 +7,19 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.core.parquet.HiveFolders;
+import dev.ledgerline.core.parquet.StoredColumn;
+import dev.ledgerline.core.parquet.StoredSchema;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.FileStatistics;
 import dev.ledgerline.rows.data.Footer;
 import dev.ledgerline.rows.data.LocalFile;
-import dev.ledgerline.rows.data.PartitionPaths;
 import dev.ledgerline.rows.data.RowStatistics;
 import dev.ledgerline.rows.data.StoredPartitions;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Types;
 import dev.ledgerline.rows.parquet.ParquetGroup;
-import dev.ledgerline.rows.parquet.StoredColumn;
-import dev.ledgerline.rows.parquet.StoredSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -146,7 +146,7 @@ final class Registration {
     }
 
     private Map<String, @Nullable String> partitionOf(String path, Map<String, @Nullable String> stored) {
-        Map<String, @Nullable String> named = PartitionPaths.valuesIn(path);
+        Map<String, @Nullable String> named = HiveFolders.valuesIn(path);
         Map<String, @Nullable String> values = new LinkedHashMap<>();
         for (String column : table.partitionBy()) {
             if (!stored.containsKey(column) && !named.containsKey(column)) {

@@ -2,6 +2,7 @@ package dev.ledgerline.rows.data;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;
@@ -27,6 +28,12 @@ public final class ExtraFields {
     private static final Pattern DROPPED = Pattern.compile("col-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
     private static final Reshape BY_NAME = Reshape.selecting((value, from, to, column) -> value);
+
+    /**
+     * The query of each layout spells out the extra columns of all, and DuckDB must plan each. Beyond
+     * this product of the two, files go into another query and so into another new file.
+     */
+    private static final int MAX_EXTRA_VALUES = 1_024;
 
     private final List<Field> known;
 
@@ -124,9 +131,16 @@ public final class ExtraFields {
                         .isEmpty()) {
             return false;
         }
+        if (groups.size() > 1 && (groups.size() + 1L) * (fieldCount(both) - fieldCount(known)) > MAX_EXTRA_VALUES) {
+            return false;
+        }
         widened = both;
         groups.add(group);
         return true;
+    }
+
+    private static int fieldCount(List<Field> columns) {
+        return Fields.all(columns).size();
     }
 
     /** The fields of {@code first}, in their order and with their scalar types, and then the others. */

@@ -56,7 +56,9 @@ public final class FileScan {
     }
 
     public static String withFileNumbers(Engine engine, TableDefinition table, List<LocalFile> files) {
-        return new FileScan(engine, table, files).numberedRows();
+        List<String> columns = table.schema().stream().map(Field::physicalName).toList();
+        return new FileScan(engine, table, files, ParquetGroup.reading(engine, LocalFile.open(files), REMEDY, columns))
+                .numberedRows();
     }
 
     public List<ParquetGroup> groups() {

@@ -2,15 +2,16 @@ package dev.ledgerline.rows.parquet;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.core.parquet.Origin;
+import dev.ledgerline.core.parquet.StoredScalar;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.duck.Types;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.time.ZoneId;
 import java.util.HexFormat;
-import java.util.TimeZone;
-import java.util.function.LongUnaryOperator;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** Writes the SQL that gives stored values a table's types. A value that would change fails the statement instead. */
@@ -54,7 +55,7 @@ final class Conversions {
         if (!stored.isInLegacyCalendar(origin)) {
             return standard;
         }
-        return type == Primitive.DATE ? modernDate(standard) : modernTime(standard, column);
+        return type == Primitive.DATE ? modernDate(standard, column) : modernTime(standard, column);
     }
 
     /** Between two different types, for values that convert back to themselves. */
@@ -104,27 +105,30 @@ final class Conversions {
         return either(nanos + " % 1000 <> 0", tooFine(shown, column), "make_timestamptz(" + micros + ")");
     }
 
-    private String modernDate(String date) {
-        String modern = "%s + %s::INTEGER".formatted(EPOCH, call(LegacyCalendar::modernDay, date + " - " + EPOCH));
-        return either(date + " < " + LegacyCalendar.FIRST_MODERN_DATE, modern, date);
+    private String modernDate(String date, String column) {
+        String day = call(LegacyCalendar::modernDay, date + " - " + EPOCH, column);
+        return either(date + " < " + LegacyCalendar.FIRST_MODERN_DATE, EPOCH + " + " + day + "::INTEGER", date);
     }
 
     private String modernTime(String time, String column) {
-        String isOld = time + " < " + LegacyCalendar.FIRST_MODERN_TIME;
-        if (origin.timeZone() == null) {
-            String problem =
-                    "lies before 1900 in Spark's legacy calendar, where its meaning depends on a time zone that the"
-                            + " file does not name. Spark can write it again with its rebase modes set to CORRECTED.";
-            return either(isOld, refuse(time, column, problem), time);
-        }
-        ZoneId zone = TimeZone.getTimeZone(origin.timeZone()).toZoneId();
-        String micros = call(stored -> LegacyCalendar.modernMicros(stored, zone), "epoch_us(" + time + ")");
-        return either(isOld, "make_timestamptz(" + micros + ")", time);
+        String problem =
+                "lies before 1900 in Spark's legacy calendar, where its meaning depends on Spark's own rules for the"
+                        + " writer's time zone. Spark can write it again with its rebase modes set to CORRECTED.";
+        String modern = LegacyCalendar.fixedOffset(origin.timeZone())
+                .map(offset ->
+                        call(stored -> LegacyCalendar.modernMicros(stored, offset), "epoch_us(" + time + ")", column))
+                .map(micros -> "make_timestamptz(" + micros + ")")
+                .orElseGet(() -> refuse(time, column, problem));
+        return either(time + " < " + LegacyCalendar.FIRST_MODERN_TIME, modern, time);
     }
 
-    private String call(LongUnaryOperator function, String number) {
-        String name = engine.define(text -> Long.toString(function.applyAsLong(Long.parseLong(text))));
-        return "%s((%s)::VARCHAR)::BIGINT".formatted(name, number);
+    private String call(LongFunction<OptionalLong> toModern, String number, String column) {
+        String name = engine.define(text -> {
+            OptionalLong modern = toModern.apply(Long.parseLong(text));
+            return modern.isPresent() ? Long.toString(modern.getAsLong()) : "";
+        });
+        String problem = "the column '%s' has a 29 February that only Spark's legacy calendar has.".formatted(column);
+        return "coalesce(TRY_CAST(%s((%s)::VARCHAR) AS BIGINT), %s)".formatted(name, number, error(Sql.text(problem)));
     }
 
     private static String either(String condition, String then, String otherwise) {

@@ -1,14 +1,18 @@
 package dev.ledgerline.rows.parquet;
 
 import java.time.Duration;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneId;
+import java.time.Instant;
+import java.time.YearMonth;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
 import java.util.Calendar;
 import java.util.GregorianCalendar;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TimeZone;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calendar of Spark before version 3, and of its rebase mode {@code LEGACY}. It is Java's old one: Julian before
@@ -26,29 +30,34 @@ final class LegacyCalendar {
 
     private LegacyCalendar() {}
 
-    /** Both are days since 1970. */
-    static long modernDay(long stored) {
-        return shown(stored * DAY_MILLIS, ZoneOffset.UTC).toLocalDate().toEpochDay();
-    }
-
-    /** Both are microseconds since 1970. */
-    static long modernMicros(long stored, ZoneId zone) {
-        long seconds = Math.floorDiv(stored, 1_000_000);
-        // The old calendar has a zone's later offset all along, so it means the later of two times that look alike.
-        long modern = shown(seconds * 1_000, zone)
-                .atZone(zone)
-                .withLaterOffsetAtOverlap()
-                .toEpochSecond();
-        return stored + (modern - seconds) * 1_000_000;
-    }
-
-    private static LocalDateTime shown(long millis, ZoneId zone) {
-        Calendar old = new GregorianCalendar(TimeZone.getTimeZone(zone), Locale.ROOT);
-        old.setTimeInMillis(millis);
+    /** Both are days since 1970. Empty for a 29 February that only the Julian calendar has. */
+    static OptionalLong modernDay(long stored) {
+        Calendar old = new GregorianCalendar(TimeZone.getTimeZone(ZoneOffset.UTC), Locale.ROOT);
+        old.setTimeInMillis(stored * DAY_MILLIS);
         int year = old.get(Calendar.ERA) == GregorianCalendar.AD ? old.get(Calendar.YEAR) : 1 - old.get(Calendar.YEAR);
-        // A 29 February that only the Julian calendar has becomes 1 March.
-        return LocalDate.of(year, old.get(Calendar.MONTH) + 1, 1)
-                .plusDays(old.get(Calendar.DAY_OF_MONTH) - 1L)
-                .atTime(old.get(Calendar.HOUR_OF_DAY), old.get(Calendar.MINUTE), old.get(Calendar.SECOND));
+        YearMonth month = YearMonth.of(year, old.get(Calendar.MONTH) + 1);
+        int day = old.get(Calendar.DAY_OF_MONTH);
+        return month.isValidDay(day) ? OptionalLong.of(month.atDay(day).toEpochDay()) : OptionalLong.empty();
+    }
+
+    /** The same for microseconds since 1970. */
+    static OptionalLong modernMicros(long stored, ZoneOffset offset) {
+        long day = Math.floorDiv(stored + TimeUnit.SECONDS.toMicros(offset.getTotalSeconds()), DAY_MILLIS * 1_000);
+        return modernDay(day).stream()
+                .map(modern -> stored + TimeUnit.DAYS.toMicros(modern - day))
+                .findFirst();
+    }
+
+    /**
+     * The offset of a zone that has only ever had one. In any other, Spark shifts old timestamps by tables of its own.
+     * They come from some release of the time zone database, which keeps correcting its local mean times, and a file does
+     * not say which.
+     */
+    static Optional<ZoneOffset> fixedOffset(@Nullable String zone) {
+        // Spark looks the name up in this way, so to both of us an unknown one is UTC.
+        return Optional.ofNullable(zone)
+                .map(name -> TimeZone.getTimeZone(name).toZoneId().getRules())
+                .filter(ZoneRules::isFixedOffset)
+                .map(rules -> rules.getOffset(Instant.EPOCH));
     }
 }

@@ -1,9 +1,14 @@
 package dev.ledgerline.rows.parquet;
 
+import dev.ledgerline.core.parquet.Origin;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.SchemaElement;
 
@@ -14,7 +19,35 @@ import org.apache.parquet.format.SchemaElement;
  */
 public record ParquetFile(Path path, String name, Layout layout) {
     /** Equal for files that store the same columns in the same way. The schema is depth first, from its root. */
-    public record Layout(List<SchemaElement> schema, Origin origin) {}
+    public record Layout(List<SchemaElement> schema, Origin origin) {
+        /** Equal for files that DuckDB can read some columns of together. It finds them by name, in any letter case. */
+        Object likeness(Predicate<String> isRead) {
+            Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+            Set<List<SchemaElement>> columns = new HashSet<>();
+            for (int start = 1, end = 1; start < schema.size(); start = end) {
+                for (int open = 1; open > 0 && end < schema.size(); end++) {
+                    open += schema.get(end).getNum_children() - 1;
+                }
+                String name = schema.get(start).getName();
+                if (!names.add(name) || name.equalsIgnoreCase("file_index")) {
+                    return this;
+                }
+                if (isRead.test(name)) {
+                    columns.add(schema.subList(start, end));
+                }
+            }
+            return needsCopy() ? this : List.of(columns, origin);
+        }
+
+        private boolean needsCopy() {
+            try {
+                return !AmendedCopy.amend(schema).equals(schema);
+            } catch (RuntimeException malformed) {
+                // The file's own group refuses it by name.
+                return true;
+            }
+        }
+    }
 
     /** Reads the footers on all cores, and keeps one layout for all the files that share it. */
     public static List<ParquetFile> open(List<Path> paths, List<String> names) {

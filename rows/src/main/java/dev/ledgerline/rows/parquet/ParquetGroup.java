@@ -1,14 +1,24 @@
 package dev.ledgerline.rows.parquet;
 
 import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.core.parquet.Origin;
+import dev.ledgerline.core.parquet.StoredColumn;
+import dev.ledgerline.core.parquet.StoredScalar;
+import dev.ledgerline.core.parquet.StoredSchema;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +27,16 @@ public final class ParquetGroup {
     private final Engine engine;
     private final List<ParquetFile> files;
     private final List<Integer> positions;
+    private final Predicate<String> isRead;
     private final Origin origin;
     private final StoredSchema schema;
     private final Conversions conversions;
     private @Nullable String names;
     private @Nullable String paths;
 
-    private ParquetGroup(Engine engine, List<ParquetFile> all, List<Integer> positions, String remedy) {
+    private ParquetGroup(
+            Engine engine, List<ParquetFile> all, List<Integer> positions, String remedy, Predicate<String> isRead) {
+        this.isRead = isRead;
         this.engine = engine;
         this.positions = positions;
         files = positions.stream().map(all::get).toList();
@@ -43,13 +56,36 @@ public final class ParquetGroup {
      * @param remedy what the user can do about a value that is refused
      */
     public static List<ParquetGroup> of(Engine engine, List<ParquetFile> files, String remedy) {
-        Map<ParquetFile.Layout, List<Integer>> byLayout = new LinkedHashMap<>();
+        return of(engine, files, remedy, layout -> layout, name -> true);
+    }
+
+    /**
+     * Like {@link #of}, for reading only some columns. Files that differ in nothing but their other columns, or in the
+     * order of these, share a group, since each group takes DuckDB some milliseconds to plan.
+     */
+    public static List<ParquetGroup> reading(
+            Engine engine, List<ParquetFile> files, String remedy, List<String> columns) {
+        Set<String> wanted = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        wanted.addAll(columns);
+        return of(engine, files, remedy, layout -> layout.likeness(wanted::contains), wanted::contains);
+    }
+
+    private static List<ParquetGroup> of(
+            Engine engine,
+            List<ParquetFile> files,
+            String remedy,
+            Function<ParquetFile.Layout, Object> likeness,
+            Predicate<String> isRead) {
+        Map<Object, List<Integer>> alike = new LinkedHashMap<>();
+        IdentityHashMap<ParquetFile.Layout, List<Integer>> byLayout = new IdentityHashMap<>();
         for (int i = 0; i < files.size(); i++) {
-            byLayout.computeIfAbsent(files.get(i).layout(), unseen -> new ArrayList<>())
+            byLayout.computeIfAbsent(
+                            files.get(i).layout(),
+                            layout -> alike.computeIfAbsent(likeness.apply(layout), unseen -> new ArrayList<>()))
                     .add(i);
         }
-        return byLayout.values().stream()
-                .map(positions -> new ParquetGroup(engine, files, positions, remedy))
+        return alike.values().stream()
+                .map(positions -> new ParquetGroup(engine, files, positions, remedy, isRead))
                 .toList();
     }
 
@@ -81,11 +117,14 @@ public final class ParquetGroup {
                     .map(file -> copies ? AmendedCopy.of(file, amended, engine.scratch()) : file.path())
                     .toList());
         }
+        String columns = schema.columns().stream()
+                .filter(column -> isRead.test(column.name()))
+                .map(column -> ", " + read(column))
+                .collect(Collectors.joining());
         // Writers leave NaN out of a row group's maximum, so DuckDB must not skip groups by it.
-        return ("(SELECT file_index, %s FROM read_parquet(%s, hive_partitioning = false, can_have_nan = true,"
+        return ("(SELECT file_index%s FROM read_parquet(%s, hive_partitioning = false, can_have_nan = true,"
                         + " int96_as = 'struct') AS stored(%s))")
-                .formatted(
-                        Sql.list(schema.columns(), this::read), paths, Sql.list(schema.columns(), StoredColumn::alias));
+                .formatted(columns, paths, Sql.list(schema.columns(), StoredColumn::alias));
     }
 
     /** The column's value as the type {@code to}. A field that {@code to} lacks is refused. */

@@ -58,6 +58,26 @@ class ExtraFieldsTest {
     }
 
     @Test
+    void filesWithManyDifferentColumnsArePackedIntoAFew() {
+        cluster.client.create("t", table("id long; kg long"));
+        for (int i = 0; i < 40; i++) {
+            commit(
+                    "f" + i,
+                    (i % 2 == 0
+                                    ? "SELECT %1$d AS x%1$d, %1$d AS id, 1 AS kg"
+                                    : "SELECT 1 AS kg, %1$d AS id, %1$d AS x%1$d")
+                            .formatted(i));
+        }
+        assertThat(cluster.select("SELECT sum(id), sum(kg) FROM t")).containsExactly("(780, 40)");
+
+        assertThat(optimize().newFiles()).isEqualTo(2);
+        assertThat(optimize().newFiles()).isOne();
+
+        cluster.client.table("t").alter(new TableChange(fields("x1 integer; x39 integer"), null));
+        assertThat(cluster.select("SELECT sum(id), sum(x1), sum(x39) FROM t")).containsExactly("(780, 1, 39)");
+    }
+
+    @Test
     void filesThatDisagreeOnItsTypeArePackedApart() {
         cluster.client.create("t", table("id long"));
         commit("a", "SELECT 1 AS id, '007' AS note");

@@ -14,6 +14,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.parquet.format.ConvertedType;
@@ -34,7 +35,7 @@ class ForeignValuesTest {
             "org.apache.spark.version", "4.1.0",
             "org.apache.spark.legacyDateTime", "",
             "org.apache.spark.legacyINT96", "",
-            "org.apache.spark.timeZone", "America/Los_Angeles");
+            "org.apache.spark.timeZone", "Etc/GMT+8");
 
     @AutoClose
     private TestCluster cluster;
@@ -124,14 +125,33 @@ class ForeignValuesTest {
 
     @Test
     void aLegacyTimestampIsReadInItsWritersZone() throws IOException {
-        // Midnight of 0001-01-01 in Los Angeles, whose offset was then -7:52:58, and is -8 in the legacy calendar.
+        // Midnight of 0001-01-01 at the offset -8.
         register(store(
                 "timestamp",
                 LEGACY,
                 column(Type.INT96),
                 int96(-719_164, Duration.ofHours(8).toNanos())));
 
-        assertThat(cluster.select("FROM t")).containsExactly("('0001-01-01 07:52:58+00',)");
+        assertThat(cluster.select("FROM t")).containsExactly("('0001-01-01 08:00:00+00',)");
+    }
+
+    /** In Manila, Spark's tables and Java's rules differ by eight seconds. */
+    @ParameterizedTest
+    @ValueSource(strings = {"Asia/Manila", "America/Los_Angeles"})
+    void anOldTimestampIsRefusedInAZoneThatHadALocalMeanTime(String zone) throws IOException {
+        Map<String, String> metadata = new HashMap<>(LEGACY);
+        metadata.put("org.apache.spark.timeZone", zone);
+        Path file = store("timestamp", metadata, column(Type.INT96), int96(0, 0), int96(-40_000, 0));
+
+        assertThatThrownBy(() -> append("t", file)).hasMessageContainingAll(file.toString(), "1860-06-26", "CORRECTED");
+    }
+
+    @Test
+    void aLeapDayThatOnlyTheJulianCalendarHasIsRefused() throws IOException {
+        // 1500-02-29.
+        Path file = store("date", LEGACY, column(Type.INT32).setConverted_type(ConvertedType.DATE), day(-171_596));
+
+        assertThatThrownBy(() -> append("t", file)).hasMessageContainingAll(file.toString(), "29 February");
     }
 
     @Test

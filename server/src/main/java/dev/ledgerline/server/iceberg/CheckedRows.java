@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
+import dev.ledgerline.core.parquet.Hazards;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,13 @@ final class CheckedRows {
             }
         });
         return rows;
+    }
+
+    synchronized List<Hazards.Hazard> hazardsOf(int row) {
+        return byGaps.entrySet().stream()
+                .filter(group -> group.getValue().contains(row))
+                .flatMap(group -> group.getKey().hazards().stream())
+                .toList();
     }
 
     /** Returns the bytes that are held afterwards. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.parquet.Hazards;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -47,10 +48,13 @@ final class ColumnLookup {
      *
      * @param misplaced those that a reader by position would
      * @param absent the partition columns that the file does not hold
+     * @param hazards what all readers would, although they find the column
      */
-    record Gaps(BitSet misplaced, BitSet absent) {
+    record Gaps(BitSet misplaced, BitSet absent, List<Hazards.Hazard> hazards) {
+        private static final int HAZARD_BYTES = 512;
+
         long bytes() {
-            return ((long) misplaced.size() + absent.size()) / Byte.SIZE;
+            return ((long) misplaced.size() + absent.size()) / Byte.SIZE + (long) HAZARD_BYTES * hazards.size();
         }
     }
 
@@ -75,7 +79,7 @@ final class ColumnLookup {
                 .findFirst();
     }
 
-    Gaps gaps(FileColumn file) {
+    Gaps gaps(FileColumn file, List<Hazards.Hazard> hazards) {
         boolean byId = file.hasIds();
         BitSet absent = new BitSet();
         for (int i = 0; i < columns.size(); i++) {
@@ -85,7 +89,7 @@ final class ColumnLookup {
                     : stored.name().equals(column.name);
             absent.set(i, !column.mustBeFound && file.children().stream().noneMatch(isIt));
         }
-        return new Gaps(misplaced(file), absent);
+        return new Gaps(misplaced(file), absent, hazards);
     }
 
     /** Partition columns count, since the Arrow reader takes them from the file. */

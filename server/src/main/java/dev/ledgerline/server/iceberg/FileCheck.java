@@ -3,6 +3,11 @@ package dev.ledgerline.server.iceberg;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.core.parquet.Hazards;
+import dev.ledgerline.core.parquet.Hazards.Hazard;
+import dev.ledgerline.core.parquet.StoredFooter;
+import dev.ledgerline.core.run.BlockReader;
+import dev.ledgerline.core.run.Contradictions;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
@@ -42,6 +47,7 @@ final class FileCheck {
     private final TableInfo table;
     private final Reader reader;
     private final ColumnLookup columns;
+    private final Hazards hazards;
     private final FileValues values;
     private final Store ownFolder;
     private final List<Planned> batch = new ArrayList<>();
@@ -50,7 +56,8 @@ final class FileCheck {
     /** Names the rows of a run that have passed. A new column may claim an id or a name that was harmless before. */
     private record Passed(String tableId, int columns, RunId run) {}
 
-    private record Planned(Store folder, String path, long size, int row, boolean counted, CheckedRows passed) {}
+    private record Planned(
+            Store folder, String path, long size, Run run, int row, boolean counted, CheckedRows passed) {}
 
     /** @param table at its newest version, since a client may read any version with the newest columns */
     FileCheck(Resources resources, TableInfo table, Reader reader) {
@@ -58,6 +65,7 @@ final class FileCheck {
         this.resources = resources;
         this.table = table;
         columns = new ColumnLookup(table.definition(), new IcebergSchema(table.definition()));
+        hazards = new Hazards(table.definition());
         values = new FileValues(
                 table.definition().partitionColumns().stream().map(Field::type).toList());
         // Opened without the disk cache, which is for metadata.
@@ -67,6 +75,11 @@ final class FileCheck {
     /** @param filtered the columns of the filter, which need not be among the {@code selected} ones */
     CheckedPage requireReadable(Collection<Selection> files, BitSet selected, BitSet filtered) {
         Map<RunId, CheckedRows> checked = check(files);
+        requireNoHazard(
+                files,
+                checked,
+                hazard -> filtered.get(hazard.column())
+                        || (selected.get(hazard.column()) && hazard.cause() != Hazards.Cause.BOUNDS));
         if (reader == Reader.PYICEBERG) {
             requirePartitionValues(files, checked, selected, filtered);
             return new CheckedPage(checked, Map.of());
@@ -117,6 +130,23 @@ final class FileCheck {
         return found;
     }
 
+    private void requireNoHazard(
+            Collection<Selection> files, Map<RunId, CheckedRows> checked, Predicate<Hazard> matters) {
+        List<Selection> harmed =
+                having(files, checked, gaps -> gaps.hazards().stream().anyMatch(matters));
+        if (!harmed.isEmpty()) {
+            Selection found = harmed.get(0);
+            EntryCursor entry = found.run().entries(found.rows());
+            entry.advance();
+            Hazard hazard = Objects.requireNonNull(checked.get(found.run().ref().id())).hazardsOf(entry.row()).stream()
+                    .filter(matters)
+                    .findFirst()
+                    .orElseThrow();
+            throw LedgerlineException.badRequest("%s/%s %s, so Iceberg may give wrong rows for it. %s"
+                    .formatted(folderOf(entry).location(), entry.path(), hazard.problem(), Hazards.REMEDY));
+        }
+    }
+
     private void requirePartitionValues(
             Collection<Selection> files, Map<RunId, CheckedRows> checked, BitSet selected, BitSet filtered) {
         List<Field> partitionColumns = table.definition().partitionColumns();
@@ -163,7 +193,7 @@ final class FileCheck {
     private void enqueue(Run run, RoaringBitmap rows, CheckedRows passed) {
         for (EntryCursor entry = run.entries(rows); entry.advance(); ) {
             boolean counted = values.recordCounts().isPresent(values.seek(run, entry.row()));
-            batch.add(new Planned(folderOf(entry), entry.path(), entry.size(), entry.row(), counted, passed));
+            batch.add(new Planned(folderOf(entry), entry.path(), entry.size(), run, entry.row(), counted, passed));
             if (batch.size() == BATCH_FILES) {
                 readBatch();
             }
@@ -172,27 +202,44 @@ final class FileCheck {
 
     private void readBatch() {
         resources.cores().forEachBlocking(Math.min(READERS, batch.size()), first -> {
-            FileColumn lastGood = null;
+            StoredFooter lastGood = null;
             ColumnLookup.Gaps gaps = null;
             for (int i = first; i < batch.size(); i += READERS) {
                 Planned file = batch.get(i);
-                Footer footer = Footer.of(file.folder, file.path, file.size);
+                StoredFooter footer =
+                        StoredFooter.of(file.folder, file.path, file.size, StoredFooter.SMALL_SCHEMA_BYTES);
                 if (footer == null) {
                     requireCounted(file);
                     continue;
                 }
-                if (gaps == null || !footer.schema().equals(lastGood)) {
-                    requireReadable(file, footer.schema());
-                    lastGood = footer.schema();
-                    gaps = columns.gaps(lastGood);
+                if (gaps == null || lastGood == null || !footer.isAlike(lastGood)) {
+                    FileColumn schema = FileColumn.of(footer.schema().iterator());
+                    requireReadable(file, schema);
+                    lastGood = footer;
+                    gaps = columns.gaps(schema, hazards.of(footer));
                 }
                 if (!file.counted) {
                     file.passed.addRecordCount(file.row, footer.records());
                 }
-                file.passed.add(file.row, gaps);
+                file.passed.add(file.row, withoutModernTimes(gaps, file));
             }
         });
         batch.clear();
+    }
+
+    /** Most files in the legacy calendar hold no value that is old enough for it to matter. */
+    private ColumnLookup.Gaps withoutModernTimes(ColumnLookup.Gaps gaps, Planned file) {
+        if (gaps.hazards().stream().noneMatch(hazard -> hazard.cause() == Hazards.Cause.CALENDAR)) {
+            return gaps;
+        }
+        RowBatch statistics = new RowBatch();
+        new BlockReader().readRows(file.run, new int[] {file.row}, 0, 1, statistics);
+        Contradictions.removeFrom(statistics);
+        List<Hazard> left = gaps.hazards().stream()
+                .filter(hazard -> hazard.cause() != Hazards.Cause.CALENDAR
+                        || hazards.mayHoldOldTimes(statistics, 0, hazard.column()))
+                .toList();
+        return new ColumnLookup.Gaps(gaps.misplaced(), gaps.absent(), left);
     }
 
     /** A Java client opens a file whose count is unknown, and so finds the damage itself. PyIceberg adds up the -1. */

@@ -1,11 +1,24 @@
 package dev.ledgerline.server.iceberg;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /** A node of a Parquet file's schema. The root stands for the whole row. */
 record FileColumn(String name, @Nullable Integer id, List<FileColumn> children) {
+    /** Takes one node and all below it from a schema that is stored depth first. */
+    static FileColumn of(Iterator<SchemaElement> schema) {
+        SchemaElement element = schema.next();
+        List<FileColumn> children = new ArrayList<>();
+        while (children.size() < element.getNum_children()) {
+            children.add(of(schema));
+        }
+        return new FileColumn(element.getName(), element.isSetField_id() ? element.getField_id() : null, children);
+    }
+
     /** Everything below this node, depth first. */
     Stream<FileColumn> descendants() {
         return children.stream().flatMap(child -> Stream.concat(Stream.of(child), child.descendants()));

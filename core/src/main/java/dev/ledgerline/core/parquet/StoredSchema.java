@@ -1,4 +1,4 @@
-package dev.ledgerline.rows.parquet;
+package dev.ledgerline.core.parquet;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -18,7 +18,7 @@ public final class StoredSchema {
     private final List<Integer> fieldIds = new ArrayList<>();
     private final List<StoredScalar> leaves = new ArrayList<>();
 
-    StoredSchema(List<SchemaElement> depthFirst) {
+    public StoredSchema(List<SchemaElement> depthFirst) {
         elements = depthFirst.iterator();
         for (int left = elements.next().getNum_children(); left > 0; left--) {
             leaves.clear();
@@ -53,13 +53,13 @@ public final class StoredSchema {
         return fieldIds;
     }
 
-    static boolean isList(SchemaElement element) {
+    public static boolean isList(SchemaElement element) {
         return element.getConverted_type() == ConvertedType.LIST
                 || (element.isSetLogicalType() && element.getLogicalType().isSetLIST());
     }
 
     /** Old writers repeat a list's element itself, with no group around it. */
-    static boolean wrapsElement(SchemaElement entry) {
+    public static boolean wrapsElement(SchemaElement entry) {
         return entry.getNum_children() == 1
                 && !entry.getName().equals("array")
                 && !entry.getName().endsWith("_tuple");

@@ -1,4 +1,4 @@
-package dev.ledgerline.server.iceberg;
+package dev.ledgerline.core.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FooterTest {
+class StoredFooterTest {
     @TempDir
     private Path folder;
 
@@ -33,12 +34,13 @@ class FooterTest {
     void theSchemaAndTheCountAreFoundWhateverSizeWasCommitted(int columns) throws IOException {
         byte[] file = file(columns);
         for (long size : new long[] {file.length, 0, 20, file.length + 1L, Long.MAX_VALUE}) {
-            Footer footer = read(file, size);
+            StoredFooter footer = read(file, size);
             assertThat(footer.records()).isEqualTo(5_000_000_000L);
-            assertThat(footer.schema().children())
-                    .hasSize(columns)
+            assertThat(footer.schema())
+                    .hasSize(columns + 1)
                     .last()
-                    .isEqualTo(new FileColumn("c" + columns, columns, List.of()));
+                    .isEqualTo(new SchemaElement("c" + columns).setField_id(columns));
+            assertThat(footer.origin()).isEqualTo(new Origin(false, true, true, true, null));
         }
     }
 
@@ -60,13 +62,14 @@ class FooterTest {
             unreadable += read(file, file.length) == null ? 1 : 0;
         }
         assertThat(unreadable).isPositive();
-        assertThat(Footer.of(Stores.open(folder.toString()), "absent", 100)).isNull();
+        assertThat(StoredFooter.of(Stores.open(folder.toString()), "absent", 100, 100))
+                .isNull();
     }
 
-    private Footer read(byte[] file, long statedSize) throws IOException {
+    private StoredFooter read(byte[] file, long statedSize) throws IOException {
         Files.write(folder.resolve("file"), file);
         Store store = Stores.open(folder.toString());
-        return Footer.of(store, "file", statedSize);
+        return StoredFooter.of(store, "file", statedSize, StoredFooter.SMALL_SCHEMA_BYTES);
     }
 
     private static byte[] file(int columns) throws IOException {
@@ -74,8 +77,15 @@ class FooterTest {
         for (int id = 1; id <= columns; id++) {
             schema.add(new SchemaElement("c" + id).setField_id(id));
         }
+        List<KeyValue> metadata = List.of(
+                new KeyValue("long").setValue("x".repeat(columns == 4_000 ? 3 << 20 : 1)),
+                new KeyValue("org.apache.spark.version").setValue("2.4.8"));
         ByteArrayOutputStream footer = new ByteArrayOutputStream();
-        Util.writeFileMetaData(new FileMetaData(1, schema, 5_000_000_000L, List.of()), footer);
+        Util.writeFileMetaData(
+                new FileMetaData(1, schema, 5_000_000_000L, List.of())
+                        .setKey_value_metadata(metadata)
+                        .setCreated_by("parquet-cpp version 1.5.1-SNAPSHOT"),
+                footer);
         byte[] magic = "PAR1".getBytes(StandardCharsets.US_ASCII);
         return ByteBuffer.allocate(footer.size() + 12)
                 .order(ByteOrder.LITTLE_ENDIAN)

@@ -1,8 +1,9 @@
-package dev.ledgerline.rows.parquet;
+package dev.ledgerline.core.parquet;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import java.util.UUID;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
@@ -13,9 +14,9 @@ import org.apache.parquet.format.TimeUnit;
  * @param type the nearest of the types that tables have
  * @param name what messages call the stored type
  */
-record StoredScalar(SchemaElement element, DataType type, Form form, String name) {
+public record StoredScalar(SchemaElement element, DataType type, Form form, String name) {
     /** What it takes to get a value of the nearest type from the one that DuckDB reads. */
-    enum Form {
+    public enum Form {
         /** Nothing. */
         PLAIN,
         /** A timestamp as a day and its nanoseconds, which every engine takes for a timestamp. */
@@ -32,7 +33,7 @@ record StoredScalar(SchemaElement element, DataType type, Form form, String name
         UNSUPPORTED
     }
 
-    static StoredScalar of(SchemaElement element) {
+    public static StoredScalar of(SchemaElement element) {
         LogicalType logical = element.getLogicalType();
         if (logical == null || !logical.isSet()) {
             return element.isSetConverted_type() ? ofConvertedType(element) : ofPhysicalType(element);
@@ -74,15 +75,19 @@ record StoredScalar(SchemaElement element, DataType type, Form form, String name
         return form == Form.PLAIN || form == Form.INT96;
     }
 
+    boolean isJson() {
+        return element.getConverted_type() == ConvertedType.JSON;
+    }
+
     /** The digits after the point, if it is a decimal. */
-    int scale() {
+    public int scale() {
         return element.isSetLogicalType()
                 ? element.getLogicalType().getDECIMAL().getScale()
                 : element.getScale();
     }
 
     /** Spark has never used its legacy calendar for timestamps without a zone, nor written nanoseconds in it. */
-    boolean isInLegacyCalendar(Origin origin) {
+    public boolean isInLegacyCalendar(Origin origin) {
         return form == Form.INT96
                 ? origin.legacyInt96()
                 : form == Form.PLAIN

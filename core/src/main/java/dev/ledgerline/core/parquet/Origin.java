@@ -1,6 +1,7 @@
-package dev.ledgerline.rows.parquet;
+package dev.ledgerline.core.parquet;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -9,16 +10,24 @@ import org.jspecify.annotations.Nullable;
  * What a footer tells of the program that wrote the file.
  *
  * @param hasReliableStatistics whether the writer is known to get its bounds and null counts right
- * @param legacyCalendar whether dates and 64-bit timestamps are in {@link LegacyCalendar Spark's legacy calendar}
+ * @param misordersDecimals whether it is known to get the bounds of decimals wrong
+ * @param legacyCalendar whether dates and 64-bit timestamps are in Spark's legacy calendar
  * @param legacyInt96 whether INT96 timestamps are
  * @param timeZone the zone in which Spark wrote, which it records from version 3.2 on
  */
 public record Origin(
         boolean hasReliableStatistics,
+        boolean misordersDecimals,
         boolean legacyCalendar,
         boolean legacyInt96,
         @Nullable String timeZone) {
     private static final String SPARK = "org.apache.spark.";
+
+    /** The entries of a footer's metadata that matter here. */
+    static final Set<String> KEYS =
+            Set.of(SPARK + "version", SPARK + "legacyDateTime", SPARK + "legacyINT96", SPARK + "timeZone");
+
+    private static final Pattern OLD_ARROW = Pattern.compile("parquet-cpp(-arrow version [0-3]\\.| version )");
     private static final Pattern RELEASE = Pattern.compile("(?:(\\S+) version v?)?(\\d{1,6})\\.(\\d{1,3})");
 
     /**
@@ -29,19 +38,21 @@ public record Origin(
     private static final Map<String, Integer> FIRST_RELIABLE =
             Map.of("parquet-mr", release(1, 10), "parquet-cpp-arrow", release(12, 0), "DuckDB", release(1, 0));
 
-    static Origin of(String createdBy, Map<String, String> metadata, boolean hasOnlyDeprecatedBounds) {
+    public static Origin of(String createdBy, Map<String, String> metadata, boolean hasOnlyDeprecatedBounds) {
         Matcher writer = RELEASE.matcher(createdBy);
         boolean reliable = !hasOnlyDeprecatedBounds
                 && writer.lookingAt()
                 && writer.group(1) != null
                 && release(writer) >= FIRST_RELIABLE.getOrDefault(writer.group(1), Integer.MAX_VALUE);
+        boolean misorders = OLD_ARROW.matcher(createdBy).lookingAt();
 
         Matcher spark = RELEASE.matcher(metadata.getOrDefault(SPARK + "version", ""));
         if (!spark.lookingAt()) {
-            return new Origin(reliable, false, false, null);
+            return new Origin(reliable, misorders, false, false, null);
         }
         return new Origin(
                 reliable,
+                misorders,
                 release(spark) < release(3, 0) || metadata.containsKey(SPARK + "legacyDateTime"),
                 release(spark) < release(3, 1) || metadata.containsKey(SPARK + "legacyINT96"),
                 metadata.get(SPARK + "timeZone"));

@@ -1,4 +1,4 @@
-package dev.ledgerline.rows.parquet;
+package dev.ledgerline.core.parquet;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -44,12 +44,12 @@ public final class StoredColumn {
     }
 
     /** Its name in SQL. Its own could hide one of DuckDB's virtual columns, or differ from another only in case. */
-    String alias() {
+    public String alias() {
         return "c" + position;
     }
 
     /** Depth first. */
-    List<StoredScalar> leaves() {
+    public List<StoredScalar> leaves() {
         return leaves;
     }
 

@@ -1,0 +1,82 @@
+package dev.ledgerline.core.parquet;
+
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
+import shaded.parquet.org.apache.thrift.TException;
+
+/**
+ * What the footer of a file in a store says, apart from its row groups.
+ *
+ * @param schema depth first, from its root
+ */
+public record StoredFooter(List<SchemaElement> schema, long records, Origin origin) {
+    /** A limit on the schema for a process with little memory. */
+    public static final int SMALL_SCHEMA_BYTES = 256 << 10;
+
+    /** Holds most footers whole, so that they cost one request. */
+    private static final int FIRST_READ_BYTES = 16 << 10;
+
+    private static final int TRAILER_BYTES = 8;
+    private static final ByteBuffer MAGIC = ByteBuffer.wrap("PAR1".getBytes(StandardCharsets.US_ASCII));
+
+    /**
+     * Null if the file is absent or is no Parquet, which every client finds out for itself.
+     *
+     * @param statedSize saves a request when it is right. Clients do not all rely on it, so it may be wrong
+     * @param schemaBytes bounds the memory: a longer schema is refused
+     */
+    public static @Nullable StoredFooter of(Store store, String name, long statedSize, int schemaBytes) {
+        try {
+            StoredFooter footer = endingAt(store, name, statedSize, schemaBytes);
+            long size = footer == null ? store.size(name) : statedSize;
+            return size == statedSize ? footer : endingAt(store, name, size, schemaBytes);
+        } finally {
+            store.distrust(name);
+        }
+    }
+
+    private static @Nullable StoredFooter endingAt(Store store, String name, long size, int schemaBytes) {
+        if (size < TRAILER_BYTES) {
+            return null;
+        }
+        try {
+            byte[] tail = new byte[(int) Math.min(size, FIRST_READ_BYTES)];
+            store.read(name, size - tail.length, tail, 0, tail.length);
+            int end = tail.length - TRAILER_BYTES;
+            int length = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+            if (!MAGIC.equals(ByteBuffer.wrap(tail, end + 4, 4)) || length < 0 || length > size - TRAILER_BYTES) {
+                return null;
+            }
+            return FooterParser.parse(
+                    name,
+                    length <= end
+                            ? new ByteArrayInputStream(tail, end - length, length)
+                            : new FooterStream(store, name, size - TRAILER_BYTES - length, length),
+                    schemaBytes);
+        } catch (CorruptException | TException absentOrDamaged) {
+            return null;
+        }
+    }
+
+    /** Whether both files store the same columns in the same way. */
+    public boolean isAlike(StoredFooter other) {
+        return schema.equals(other.schema) && origin.equals(other.origin);
+    }
+
+    /** Empty if the schema is malformed, which every engine finds out for itself. */
+    public Optional<StoredSchema> columns() {
+        try {
+            return Optional.of(new StoredSchema(schema));
+        } catch (RuntimeException malformed) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package dev.ledgerline.delta.exporter;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.action.Rounding;
+import dev.ledgerline.core.action.ValueCodec;
+import dev.ledgerline.core.parquet.Hazards;
+import dev.ledgerline.core.parquet.HiveFolders;
+import dev.ledgerline.core.parquet.StoredFooter;
+import dev.ledgerline.core.run.Contradictions;
+import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.StreamId;
+import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.store.Store;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Looks for files that some readers of Delta Lake would silently misread. Thread-safe. */
+final class ReaderCheck {
+    /** Polars passes over a folder with two equals signs. */
+    private static final Pattern UNPARSED_FOLDER = Pattern.compile("[^/]*=[^/]*=[^/]*/");
+
+    private final Store ownFolder;
+    private final Store importedFolder;
+    private final String target;
+    private final boolean opensAll;
+    private final Hazards hazards;
+    private final List<Field> partitionColumns;
+    private final List<ValueCodec> codecs;
+    private final AtomicReference<@Nullable String> misleadingPath = new AtomicReference<>();
+
+    /** @param opensAll false to open only the files whose entries suggest old dates or misleading paths */
+    ReaderCheck(TableDefinition table, Store ownFolder, Store importedFolder, String target, boolean opensAll) {
+        this.opensAll = opensAll;
+        this.ownFolder = ownFolder;
+        this.importedFolder = importedFolder;
+        this.target = target;
+        hazards = new Hazards(table);
+        partitionColumns = table.partitionColumns();
+        codecs = partitionColumns.stream()
+                .map(column -> ValueCodec.of(column.type()))
+                .toList();
+    }
+
+    boolean isNeeded() {
+        return opensAll || hazards.hasTimes() || !partitionColumns.isEmpty();
+    }
+
+    /** A file whose partition values Polars would get wrong, since it takes them from the path, if any was seen. */
+    @Nullable
+    String misleadingPath() {
+        return misleadingPath.get();
+    }
+
+    /** Refuses a file whose values a reader may get wrong. */
+    void inspect(RowBatch files) {
+        Contradictions.removeFrom(files);
+        for (int row = 0; row < files.rows(); row++) {
+            if (opensAll || hazards.mayHoldOldTimes(files, row)) {
+                requireNoHazard(files, row);
+            }
+            if (!partitionColumns.isEmpty() && misleadingPath() == null && misleads(files, row)) {
+                misleadingPath.set(locationOf(files, row));
+            }
+        }
+    }
+
+    private void requireNoHazard(RowBatch files, int row) {
+        StoredFooter footer = footerOf(files, row);
+        for (Hazards.Hazard hazard : footer == null ? List.<Hazards.Hazard>of() : hazards.of(footer)) {
+            if (hazard.cause() != Hazards.Cause.CALENDAR || hazards.mayHoldOldTimes(files, row, hazard.column())) {
+                throw LedgerlineException.badRequest("%s %s, so Delta Lake's readers may give wrong rows for it. %s"
+                        .formatted(locationOf(files, row), hazard.problem(), Hazards.REMEDY));
+            }
+        }
+    }
+
+    private boolean misleads(RowBatch files, int row) {
+        String path = files.paths().text(row);
+        boolean repeatsSign = path.indexOf('=') != path.lastIndexOf('=');
+        Map<String, @Nullable String> stated =
+                HiveFolders.valuesIn(repeatsSign ? UNPARSED_FOLDER.matcher(path).replaceAll("") : path);
+        for (int i = 0; i < partitionColumns.size(); i++) {
+            Field column = partitionColumns.get(i);
+            Vector values = files.vector(StreamId.partition(i, codecs.get(i).kind()));
+            boolean wrong = stated.containsKey(column.name())
+                    ? !isSame(codecs.get(i), stated.get(column.name()), values, row)
+                    : values.isPresent(row) && isReadWithout(column, files, row);
+            if (wrong) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isSame(ValueCodec codec, @Nullable String text, Vector values, int row) {
+        if (text == null || !values.isPresent(row)) {
+            return text == null && !values.isPresent(row);
+        }
+        Vector stated = codec.kind().newVector();
+        try {
+            codec.parse(text, Rounding.EXACT, stated, 0);
+        } catch (IllegalArgumentException noValue) {
+            return false;
+        }
+        return stated.isPresent(0) && stated.compare(0, values, row) == 0;
+    }
+
+    /** Without a folder, Polars takes the file's own column. It fails on a file outside the log's folder. */
+    private boolean isReadWithout(Field column, RowBatch files, int row) {
+        StoredFooter footer = locationOf(files, row).startsWith(target + "/") ? footerOf(files, row) : null;
+        return footer != null
+                && footer.columns()
+                        .flatMap(schema -> schema.column(column.name()))
+                        .filter(stored -> stored.name().equals(column.name()))
+                        .isEmpty();
+    }
+
+    private @Nullable StoredFooter footerOf(RowBatch files, int row) {
+        return StoredFooter.of(
+                folderOf(files, row), files.paths().text(row), files.sizes().get(row), Integer.MAX_VALUE);
+    }
+
+    private String locationOf(RowBatch files, int row) {
+        return folderOf(files, row).location() + "/" + files.paths().text(row);
+    }
+
+    private Store folderOf(RowBatch files, int row) {
+        return (files.flags().get(row) & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder;
+    }
+}

@@ -1,0 +1,100 @@
+package dev.ledgerline.delta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.table.Table;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A reader of an export gets a file's true values, or an error. */
+class MisleadingFilesTest {
+    private static final TableDefinition TABLE = TableDefinition.of(
+            List.of(Field.of("day", DataType.Primitive.DATE), Field.of("port", DataType.Primitive.STRING)),
+            List.of("port"));
+
+    @AutoClose
+    private Workspace workspace;
+
+    @BeforeEach
+    void open(@TempDir Path folder) {
+        workspace = new Workspace(folder);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "port=a%3Db, false, true",
+        "flat, true, true",
+        "flat, false, false",
+        "port=a=b, false, false",
+        "port=Oslo, true, false",
+        "port=__HIVE_DEFAULT_PARTITION__, true, false"
+    })
+    void polarsReadsThePartitionValueOrRefusesTheLog(String folder, boolean holdsPort, boolean readable)
+            throws Exception {
+        commit(folder, "DATE '2026-12-01' AS day" + (holdsPort ? ", 'a=b' AS port" : ""), "CORRECTED", null);
+
+        Path exported = workspace.export(At.newest(), workspace.tableFolder());
+
+        assertThat(Delta.rows(exported)).containsExactly("{\"day\":\"2026-12-01\",\"port\":\"a=b\"}");
+        assertThat(Delta.countRowsWithKernel(exported)).isOne();
+        String python = System.getenv().getOrDefault("DELTA_RS_PYTHON", "");
+        assumeTrue(Files.isRegularFile(Path.of(python)), "DELTA_RS_PYTHON names no Python with deltalake and polars");
+        assertThat(Programs.run(new ProcessBuilder(python, "src/test/python/read_ports.py", exported.toString())))
+                .contains(readable ? "['a=b']" : "refused");
+    }
+
+    @Test
+    void anOldDateInTheLegacyCalendarIsRefused() {
+        commit("port=a%3Db", "DATE '0001-01-01' AS day", "LEGACY", "{\"minValues\":{\"day\":\"0001-01-01\"}}");
+
+        assertThatThrownBy(() -> workspace.export(At.newest(), workspace.tableFolder()))
+                .hasMessageContainingAll("port=a%3Db/part-", "'day'", "legacy calendar");
+        assertThat(workspace.tableFolder().resolve("_delta_log")).doesNotExist();
+    }
+
+    @Test
+    void aColumnOfAnotherTypeIsRefused() {
+        commit("port=a%3Db", "20261201 AS day", "CORRECTED", "{\"minValues\":{\"day\":\"2026-12-01\"}}");
+
+        assertThatThrownBy(workspace::export).hasMessageContainingAll("port=a%3Db/part-", "stores the column 'day' as");
+    }
+
+    @Test
+    void modernDatesInTheLegacyCalendarAreExported() {
+        commit("port=a%3Db", "DATE '1600-01-01' AS day", "LEGACY", "{\"minValues\":{\"day\":\"1600-01-01\"}}");
+
+        assertThat(Delta.rows(workspace.export())).containsExactly("{\"day\":\"1600-01-01\",\"port\":\"a=b\"}");
+    }
+
+    private void commit(String folder, String columns, String rebaseMode, String stats) {
+        workspace.withLedger(ledger -> {
+            Table table = ledger.create(Workspace.TABLE, TABLE);
+            File written = workspace.tableFolder().resolve(folder).toFile();
+            org.apache.spark.sql.SparkSession spark = Delta.spark().newSession();
+            spark.conf().set("spark.sql.parquet.datetimeRebaseModeInWrite", rebaseMode);
+            spark.sql("SELECT " + columns).write().parquet(written.toString());
+            File file = written.listFiles((parent, name) -> name.endsWith(".parquet"))[0];
+            try (ChangeBuilder change = table.newChange()) {
+                change.add(folder + "/" + file.getName(), file.length(), 0, Map.of("port", "a=b"), stats, true);
+                return table.commit(change.finish(), CommitOptions.NONE);
+            }
+        });
+    }
+}

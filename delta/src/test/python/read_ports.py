@@ -1,0 +1,11 @@
+"""Prints the ports that Polars reads from the Delta table in the given folder, or that it refuses the table."""
+
+import sys
+
+import polars as pl
+from deltalake.exceptions import DeltaProtocolError
+
+try:
+    print(pl.read_delta(sys.argv[1])["port"].to_list())
+except DeltaProtocolError:
+    print("refused")

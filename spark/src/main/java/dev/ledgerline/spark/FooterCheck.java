@@ -1,0 +1,48 @@
+package dev.ledgerline.spark;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.client.DataFile;
+import dev.ledgerline.core.parquet.Hazards;
+import dev.ledgerline.core.parquet.StoredFooter;
+import dev.ledgerline.core.parquet.StoredSchema;
+import dev.ledgerline.core.parquet.StoredTypes;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Stores;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Spark believes any footer's bounds, and reads some wrong types without a word, such as an integer as a byte. */
+final class FooterCheck {
+    private FooterCheck() {}
+
+    /** Refuses a file that stores one of the columns as another type. Returns whether all footers' bounds can be used. */
+    static boolean requireTypes(String tableFolder, List<DataFile> files, List<Field> columns) {
+        if (columns.isEmpty()) {
+            return true;
+        }
+        Map<String, Store> folders = new HashMap<>();
+        boolean reliable = true;
+        StoredFooter lastGood = null;
+        for (DataFile file : files) {
+            Store folder = folders.computeIfAbsent(Objects.requireNonNullElse(file.root(), tableFolder), Stores::open);
+            StoredFooter footer = StoredFooter.of(folder, file.path(), file.size(), Integer.MAX_VALUE);
+            reliable &= footer != null && footer.origin().hasReliableStatistics();
+            if (footer != null && (lastGood == null || !footer.isAlike(lastGood))) {
+                footer.columns().ifPresent(schema -> requireTypes(file.location(tableFolder), schema, columns));
+                lastGood = footer;
+            }
+        }
+        return reliable;
+    }
+
+    private static void requireTypes(String location, StoredSchema schema, List<Field> columns) {
+        for (Field column : columns) {
+            StoredTypes.misfit(schema, column).ifPresent(problem -> {
+                throw LedgerlineException.badRequest(location + " " + problem + ". " + Hazards.REMEDY);
+            });
+        }
+    }
+}
