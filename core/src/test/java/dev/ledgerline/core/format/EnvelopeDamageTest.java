@@ -114,6 +114,12 @@ class EnvelopeDamageTest {
     @EnumSource(names = {"SLOT", "ROOT", "DEAD_ROWS"})
     void aNewerFormatIsRefusedAndNeverFallenBackPast(Envelope kind) {
         MemoryStore store = SAMPLE.copy();
+        if (kind == Envelope.DEAD_ROWS) {
+            // A bitmap that was saved after the newest root is worked out from the log, and not read.
+            try (SampleTable sample = SampleTable.open(store)) {
+                sample.table().checkpoint(false);
+            }
+        }
         objectsOf(kind).forEach(name -> store.damage(name, bytes -> raise(bytes, HEADER_BYTES - 1)));
 
         assertAsksForAnUpgrade(store);
