@@ -85,19 +85,21 @@ class BusyTableTest {
         Edit[] results = {files("a", 0, 4000, 1), files("b", 0, 4000, 1)};
         follower.handIn(merge, 0, results[0]);
         follower.handIn(merge, 1, results[1]);
+        List<StoreStep> steps = sequencer.store.recordSteps();
+        sequencer.ledger.warmDue();
+        sequencer.ledger.tidy();
+        assertThat(steps).as("the look-ups that come before the commits").anyMatch(Kind.READ.of("result-1"));
         follower.link = delivery -> {
             sequencer.commit(files("a", 2500, 5000, 2));
             sequencer.commit(Edit.add("b7", 3));
             return delivery.arrive();
         };
-        List<StoreStep> steps = follower.store.recordSteps();
 
         long version = follower.table().merges().commit(merge);
 
         Map<String, Long> adds = new TreeMap<>(results[0].adds());
         adds.putAll(results[1].adds());
         assertThat(version).isEqualTo(cluster.model.apply(new Edit(adds, Set.of())));
-        assertThat(steps).anyMatch(Kind.READ.of("result-1"));
         cluster.assertDurable();
     }
 
@@ -110,6 +112,8 @@ class BusyTableTest {
                 follower.table().merges().open(MergeRequest.of("id < 0", 1)).id();
         Edit result = files("a", 5000, 6000, 2);
         follower.handIn(merge, 0, result);
+        sequencer.ledger.warmDue();
+        sequencer.ledger.tidy();
         follower.link = delivery -> {
             sequencer.commit(Edit.add("a5500", 3));
             sequencer.table().checkpoint(true);
