@@ -25,7 +25,8 @@ the keeper at once, and they were not measured apart. It is also larger than tho
 
 In the last step commits were 15 ms slower both times. The difference lies in their wait for earlier slots, and its cause was not found.
 
-A directory passes through neither decorator. Its main job was not timed before and after.
+A directory passes through neither decorator. Around the second step, in two alternating runs of 15 s at 1M files, its plans had a p99 of 47 and 69 ms before, and 36 and 46 after.
+Commits had 26 and 34 before, and 30 and 32 after.
 With `--memory 256MiB` on the distant store, merge included, VmHWM was 236 MiB, and plans had a p99 of 147 ms.
 
 With a relay that made 2% of requests 1.2 s late, and six writers for 60 s, f3ecdf3 had one takeover and commits had a p99 of 837 ms. With the scheduler there was none, and 285 ms.
