@@ -126,6 +126,19 @@ class EnvelopeDamageTest {
     }
 
     @Test
+    void newerBitmapsThatNoRootNamesChangeNoAnswerAndNoObject() {
+        MemoryStore store = SAMPLE.copy();
+        objectsOf(Envelope.DEAD_ROWS).forEach(name -> store.damage(name, bytes -> raise(bytes, HEADER_BYTES - 1)));
+        List<String> before = store.names();
+
+        try (SampleTable sample = SampleTable.open(store)) {
+            assertThat(sample.plan(SampleHistory.NEWEST, "TRUE"))
+                    .isEqualTo(StoredTablesTest.linesAt(SampleHistory.NEWEST));
+        }
+        assertThat(store.names()).isEqualTo(before);
+    }
+
+    @Test
     void aRootThatNamesARunOfANewerFormatIsNotTakenForDamage() {
         MemoryStore store = SAMPLE.copy();
         String root = objectsOf(Envelope.ROOT).get(0);

@@ -112,8 +112,10 @@ class BusyTableTest {
                 follower.table().merges().open(MergeRequest.of("id < 0", 1)).id();
         Edit result = files("a", 5000, 6000, 2);
         follower.handIn(merge, 0, result);
+        List<StoreStep> steps = sequencer.store.recordSteps();
         sequencer.ledger.warmDue();
         sequencer.ledger.tidy();
+        assertThat(steps).as("the look-ups that come before the commit").anyMatch(Kind.READ.of("result-0"));
         follower.link = delivery -> {
             sequencer.commit(Edit.add("a5500", 3));
             sequencer.table().checkpoint(true);

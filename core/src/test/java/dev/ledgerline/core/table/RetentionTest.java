@@ -38,8 +38,8 @@ class RetentionTest {
             live(fixture, 170);
 
             assertThat(fixture.objects("").size()).isLessThan(objects * 12 / 10);
-            // Four roots a minute, for the retention period and the four minutes between cleanups.
-            assertThat(fixture.objects("checkpoints/").size()).isLessThanOrEqualTo(4 * (31 + 4));
+            // Four roots a minute, for the retention period and up to four minutes between cleanups.
+            assertThat(fixture.objects("checkpoints/").size()).isBetween(4 * 31, 4 * (31 + 4));
             assertThat(fixture.failedRounds()).isZero();
             fixture.restart();
             long oldest = fixture.model.version() - 31 * 20;
