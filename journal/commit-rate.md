@@ -23,8 +23,9 @@ and its serial turn must take under 0.5 ms. With 600 writers that each wait for 
 | steps 1 to 4; profiler on | 904 | 650 | 382 | 1,029 |
 | and steps 5 and 6; profiler on | 1,710 | 345 | 160 | 1,042 |
 | and step 7; no profiler | 2,328 | 255 | 106 | 874 |
+| the same, hashed layout | 2,324 | 254 | 102 | 880 |
 
-There was time for few runs, so the steps were not timed one by one. The last row also gains what the profiler cost, and a
+There was time for few runs, so the steps were not timed one by one. The rows without the profiler also gain what the profiler cost, and a
 change to the hedging of the log's writes that came in between. The profiles tell the steps apart:
 
 1. **Checkpoints overlap** (`CheckpointPipeline`). One batch of four made a serial chain of a fold, a slot, a root and another
@@ -46,6 +47,23 @@ change to the hedging of the log's writes that came in between. The profiles tel
    followers' look-ups fell from 40% of their samples to 15%.
 6. **Fewer request threads.** The sequencer had 413 threads, and now has 275.
 7. **Receipts keep their keys' hashes in an array.** Following 1,200 pointers to strings took 46 of 784 samples, and a sixth of the turn.
+
+## The directory store, and the order of turns
+
+One coordinator, 300 writers, 3M files. The first form of `Cores.inTurn` doubled the p99, because newcomers could pass a
+waiting thread for up to 500 ms. Turns in strict order mended that but left cores idle. I expected more turns to fill them, and
+that was worse still; I did not find out why.
+
+| turns | commits a second | p99, ms | cores busy |
+| --- | --- | --- | --- |
+| none, before all these steps | 2,619 | 214 | 3.5 |
+| newcomers may pass; wait at most 500 ms | 2,815 | 428 | 3.6 |
+| strict order, one for each core | 2,441 | 196 | 3.1 |
+| strict order, two for each core; two runs | 1,826 and 1,941 | 246 and 203 | 3.1 and 3.2 |
+| newcomers may pass; wait at most 50 ms (chosen) | 3,038 | 229 | 3.6 |
+
+Three coordinators of 256 MiB on the distant store, on cores that other work kept busy, peaked at 228 MiB with every answer right.
+They made 104 commits a second and refused 733 requests, which says little about their speed.
 
 ## Missed pings
 

@@ -37,8 +37,8 @@ final class PooledCores implements Cores {
     private static final long LONGEST_YIELD_NANOS = 2_000_000;
     private static final long YIELD_STEP_NANOS = 200_000;
 
-    /** By then the others are probably waiting for a disk or for memory. */
-    private static final Duration LONGEST_WAIT_FOR_TURN = Duration.ofMillis(500);
+    /** Newcomers may pass those who wait, since turns in strict order leave cores idle. This bounds the harm. */
+    private static final Duration LONGEST_WAIT_FOR_TURN = Duration.ofMillis(50);
 
     private final JobQueue queue = new JobQueue();
     private final int count;
