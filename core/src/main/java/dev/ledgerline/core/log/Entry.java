@@ -122,7 +122,7 @@ public sealed interface Entry {
     record FilesRewritten(List<RunId> inputs, List<LiveRun> outputs, List<RunId> released) implements Entry {}
 
     /** Runs of records were merged or dropped. */
-    record RecordsRewritten(Shelf shelf, List<RunId> inputs, List<DatedRun> outputs) implements Entry {}
+    record RecordsRewritten(RecordKind shelf, List<RunId> inputs, List<DatedRun> outputs) implements Entry {}
 
     /**
      * The oldest unsaved receipts are now in {@code run}, as many as it counts.

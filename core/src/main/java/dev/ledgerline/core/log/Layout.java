@@ -20,14 +20,14 @@ public record Layout(
 
     public static final Layout EMPTY = new Layout(Snapshot.EMPTY, List.of(), List.of(), List.of(), List.of());
 
-    public List<DatedRun> shelf(Shelf shelf) {
+    public List<DatedRun> shelf(RecordKind shelf) {
         return switch (shelf) {
             case REMOVALS -> removals;
             case KEYS -> keys;
         };
     }
 
-    public Layout withShelf(Shelf shelf, List<DatedRun> runs) {
+    public Layout withShelf(RecordKind shelf, List<DatedRun> runs) {
         return switch (shelf) {
             case REMOVALS -> new Layout(files, runs, keys, claims, receipts);
             case KEYS -> new Layout(files, removals, runs, claims, receipts);

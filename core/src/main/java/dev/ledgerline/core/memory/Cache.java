@@ -29,13 +29,13 @@ public final class Cache {
 
     private final long capacityBytes;
     private final com.github.benmanes.caffeine.cache.Cache<Object, Entry> entries;
-    private final Shelter shelter;
+    private final CostlyEntries costly;
     private final SharedLoads loads;
     private final Allowance loading;
-    private final LongAdder shelterHits = new LongAdder();
+    private final LongAdder costlyHits = new LongAdder();
 
     // Guarded by this.
-    private long shelteredBytes;
+    private long costlyBytes;
     private long lentBytes;
 
     public Cache(long capacityBytes, Platform platform) {
@@ -49,10 +49,10 @@ public final class Cache {
                 .build();
         this.loads = new SharedLoads(platform);
         this.loading = new Allowance("decoding stored objects", capacityBytes / 2, platform);
-        this.shelter = new Shelter(capacityBytes / 2, platform, new Shelter.Neighbour() {
+        this.costly = new CostlyEntries(capacityBytes / 2, platform, new CostlyEntries.Neighbour() {
             @Override
-            public void shelterHas(long bytes) {
-                setSheltered(bytes);
+            public void costlyEntriesHave(long bytes) {
+                setCostlyBytes(bytes);
             }
 
             @Override
@@ -87,10 +87,10 @@ public final class Cache {
      * @param loadBytes the most that {@code load} holds at once; loads wait for each other so that all stay in bounds
      */
     public <T> T getCostly(Object key, long loadBytes, Supplier<Loaded<T>> load, ToLongFunction<T> bytes) {
-        T sheltered = sheltered(key);
-        if (sheltered != null) {
-            shelterHits.increment();
-            return sheltered;
+        T held = heldCostly(key);
+        if (held != null) {
+            costlyHits.increment();
+            return held;
         }
         T cached = peek(key);
         return cached != null ? cached : loads.get(key, () -> loadCostly(key, loadBytes, load, bytes));
@@ -99,8 +99,8 @@ public final class Cache {
     /** What {@link #getCostly} has at hand, or null. */
     @SuppressWarnings("TypeParameterUnusedInFormals")
     public <T> @Nullable T peekCostly(Object key) {
-        T sheltered = sheltered(key);
-        return sheltered != null ? sheltered : glance(key);
+        T held = heldCostly(key);
+        return held != null ? held : glance(key);
     }
 
     private <T> T loadCostly(Object key, long loadBytes, Supplier<Loaded<T>> load, ToLongFunction<T> bytes) {
@@ -128,26 +128,26 @@ public final class Cache {
         fit();
     }
 
-    private synchronized void setSheltered(long bytes) {
-        shelteredBytes = bytes;
+    private synchronized void setCostlyBytes(long bytes) {
+        costlyBytes = bytes;
         fit();
     }
 
     private void fit() {
-        eviction().setMaximum(Math.max(capacityBytes / LEAST_PART, capacityBytes - shelteredBytes - lentBytes));
+        eviction().setMaximum(Math.max(capacityBytes / LEAST_PART, capacityBytes - costlyBytes - lentBytes));
     }
 
     private <T> T keep(Object key, Loaded<T> loaded, ToLongFunction<T> bytes) {
         long wholeBytes = bytes.applyAsLong(loaded.value) + ENTRY_OVERHEAD_BYTES;
-        if (shelter.addWithin(costlyShareBytes(), key, loaded.value, wholeBytes)) {
+        if (costly.addWithin(costlyShareBytes(), key, loaded.value, wholeBytes)) {
             return loaded.value;
         }
         T standIn = loaded.standIn.get();
         if (standIn == null) {
-            shelter.add(key, loaded.value, wholeBytes);
+            costly.add(key, loaded.value, wholeBytes);
             return loaded.value;
         }
-        shelter.addStandIn(key, standIn, bytes.applyAsLong(standIn) + ENTRY_OVERHEAD_BYTES);
+        costly.addStandIn(key, standIn, bytes.applyAsLong(standIn) + ENTRY_OVERHEAD_BYTES);
         return standIn;
     }
 
@@ -158,13 +158,13 @@ public final class Cache {
 
     /** Drops what {@link #getCostly} returned, unless another value has taken its place. */
     public void removeCostly(Object key, Object value) {
-        shelter.remove(key, value);
+        costly.remove(key, value);
         entries.asMap().computeIfPresent(key, (same, entry) -> entry.value() == value ? null : entry);
     }
 
     @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-    private <T> @Nullable T sheltered(Object key) {
-        return (T) shelter.use(key);
+    private <T> @Nullable T heldCostly(Object key) {
+        return (T) costly.use(key);
     }
 
     /** The cached value, or null. */
@@ -191,7 +191,7 @@ public final class Cache {
     }
 
     public void clear() {
-        shelter.clear();
+        costly.clear();
         entries.invalidateAll();
     }
 
@@ -200,7 +200,7 @@ public final class Cache {
     }
 
     public long usedBytes() {
-        return eviction().weightedSize().orElseThrow() + shelter.usedBytes();
+        return eviction().weightedSize().orElseThrow() + costly.usedBytes();
     }
 
     public synchronized long lentBytes() {
@@ -212,7 +212,7 @@ public final class Cache {
     }
 
     public long hits() {
-        return entries.stats().hitCount() + shelterHits.sum();
+        return entries.stats().hitCount() + costlyHits.sum();
     }
 
     public long misses() {

@@ -2,7 +2,7 @@ package dev.ledgerline.core.replay;
 
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.DatedRun;
-import dev.ledgerline.core.log.Shelf;
+import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Snapshot;
@@ -62,7 +62,7 @@ public final class CompactionPolicy {
 
     /** The merges of stored records that are worth doing now. Records stay in their bucket until they expire. */
     public static List<List<DatedRun>> forRecords(
-            Shelf shelf, TableState state, long nowMillis, Predicate<RunId> available) {
+            RecordKind shelf, TableState state, long nowMillis, Predicate<RunId> available) {
         List<DatedRun> stored = state.layout().shelf(shelf).stream()
                 .filter(run -> !run.ref().isInline() && available.test(run.id()))
                 .toList();
@@ -85,7 +85,7 @@ public final class CompactionPolicy {
 
     /** The merges that rewrite all of {@code runs}. */
     public static List<List<DatedRun>> everyWindow(
-            Shelf shelf, List<DatedRun> runs, TableDefinition table, long nowMillis) {
+            RecordKind shelf, List<DatedRun> runs, TableDefinition table, long nowMillis) {
         return buckets(shelf, runs, table, nowMillis).stream()
                 .flatMap(bucket -> windows(bucket, run -> run.ref().rows(), LARGEST_RECORD_RUN_ROWS).stream())
                 .toList();
@@ -93,7 +93,7 @@ public final class CompactionPolicy {
 
     /** Groups runs of records whose times are close enough to expire together. The expired ones are one group. */
     public static Collection<List<DatedRun>> buckets(
-            Shelf shelf, List<DatedRun> runs, TableDefinition table, long nowMillis) {
+            RecordKind shelf, List<DatedRun> runs, TableDefinition table, long nowMillis) {
         Duration retention = retention(shelf, table);
         Function<DatedRun, Long> bucket =
                 run -> run.hasExpired(retention, nowMillis) ? -1 : bucketOf(shelf, run.newestMillis(), retention);
@@ -119,13 +119,14 @@ public final class CompactionPolicy {
         return windows;
     }
 
-    private static Duration retention(Shelf shelf, TableDefinition table) {
-        return shelf == Shelf.KEYS ? table.keyRetention() : table.retention();
+    private static Duration retention(RecordKind shelf, TableDefinition table) {
+        return shelf == RecordKind.KEYS ? table.keyRetention() : table.retention();
     }
 
     /** Every commit looks its key up in every bucket, so keys get fewer. */
-    private static long bucketOf(Shelf shelf, long timeMillis, Duration retention) {
-        return timeMillis / Math.max(SHORTEST_BUCKET_MILLIS, retention.toMillis() / (shelf == Shelf.KEYS ? 4 : 32));
+    private static long bucketOf(RecordKind shelf, long timeMillis, Duration retention) {
+        return timeMillis
+                / Math.max(SHORTEST_BUCKET_MILLIS, retention.toMillis() / (shelf == RecordKind.KEYS ? 4 : 32));
     }
 
     private static <T> List<List<T>> tiers(List<T> runs, ToLongFunction<T> rows, long maxRows) {

@@ -5,7 +5,7 @@ import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Receipt;
-import dev.ledgerline.core.log.Shelf;
+import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.run.RowBatch;
@@ -52,11 +52,11 @@ public final class Relayout {
     }
 
     public static Relayout mergingRecords(
-            Storage storage, Shelf shelf, List<DatedRun> inputs, long bornSlot, Cores.Priority priority) {
+            Storage storage, RecordKind shelf, List<DatedRun> inputs, long bornSlot, Cores.Priority priority) {
         return new Relayout(bornSlot, null, List.of(mergeRecords(storage, shelf, inputs, bornSlot, priority)));
     }
 
-    public static Relayout droppingRecords(Shelf shelf, List<DatedRun> runs, long bornSlot) {
+    public static Relayout droppingRecords(RecordKind shelf, List<DatedRun> runs, long bornSlot) {
         return new Relayout(bornSlot, null, List.of(new Entry.RecordsRewritten(shelf, DatedRun.ids(runs), List.of())));
     }
 
@@ -97,8 +97,9 @@ public final class Relayout {
             writes.add(() -> files.set(Rewrite.merging(storage, adds, bornSlot, Cores.Priority.BULK)));
         }
         long nowMillis = storage.platform().nowMillis();
-        for (List<DatedRun> bucket : CompactionPolicy.buckets(Shelf.REMOVALS, removals, definition, nowMillis)) {
-            writes.add(() -> records.add(mergeRecords(storage, Shelf.REMOVALS, bucket, bornSlot, Cores.Priority.BULK)));
+        for (List<DatedRun> bucket : CompactionPolicy.buckets(RecordKind.REMOVALS, removals, definition, nowMillis)) {
+            writes.add(() ->
+                    records.add(mergeRecords(storage, RecordKind.REMOVALS, bucket, bornSlot, Cores.Priority.BULK)));
         }
         if (!layout.receipts().isEmpty()) {
             writes.add(() -> records.add(saveKeys(storage, layout.receipts(), bornSlot)));
@@ -179,7 +180,7 @@ public final class Relayout {
     }
 
     private static Entry mergeRecords(
-            Storage storage, Shelf shelf, List<DatedRun> inputs, long bornSlot, Cores.Priority priority) {
+            Storage storage, RecordKind shelf, List<DatedRun> inputs, long bornSlot, Cores.Priority priority) {
         RunRef merged =
                 Objects.requireNonNull(storage.merge(storage.openWhole(DatedRun.refs(inputs)), bornSlot, priority));
         return new Entry.RecordsRewritten(shelf, DatedRun.ids(inputs), List.of(DatedRun.of(merged, inputs)));

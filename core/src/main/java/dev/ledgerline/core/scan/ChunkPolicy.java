@@ -39,11 +39,11 @@ final class ChunkPolicy implements AutoCloseable {
     /** Files without statistics, or with short paths, say little about those that follow. */
     private final long leastFileBytes;
 
-    ChunkPolicy(Workshop workshop, RowSizes sizes) {
+    ChunkPolicy(PlanContext context, RowSizes sizes) {
         hasStatistics = sizes.mostStatsBytes() > 0;
-        MemoryBudget budget = workshop.resources.memory();
-        cores = workshop.resources.cores().count();
-        readAheadKibibytes = workshop.readAheadKibibytes;
+        MemoryBudget budget = context.resources.memory();
+        cores = context.resources.cores().count();
+        readAheadKibibytes = context.readAheadKibibytes;
         long share = budget.shareBytes(Use.PLAN);
         long decodingBytes = hasStatistics ? Math.min(STATS_DECODING_BYTES, share / 16) + sizes.emptyBatchBytes() : 0;
         chunkBytes = (int)

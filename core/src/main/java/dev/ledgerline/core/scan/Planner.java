@@ -27,12 +27,12 @@ public final class Planner implements AutoCloseable {
 
     private static final int FILES_PER_VISIT = 8192;
 
-    final Workshop workshop;
+    final PlanContext context;
     private final MemoryBudget budget;
     private final ConditionMemory conditions;
 
     public Planner(Resources resources) {
-        this.workshop = new Workshop(resources);
+        this.context = new PlanContext(resources);
         this.budget = resources.memory();
         this.conditions = new ConditionMemory(resources);
     }
@@ -49,14 +49,14 @@ public final class Planner implements AutoCloseable {
 
     /** Reserves memory for the reply, or is refused with {@code busy}. Nothing is read before the first pull. */
     public Scan scan(List<MaskedRun> files, Condition condition, KeyRange range, PlanFormat format) {
-        Pruner pruner = new Pruner(workshop, files, condition, range);
+        Pruner pruner = new Pruner(context, files, condition, range);
         pruner.bePatient();
-        return new Scan(workshop, pruner, format);
+        return new Scan(context, pruner, format);
     }
 
     /** Hands the plan to {@code visitor} a few thousand files at a time, from several threads at once. */
     public void forEach(List<MaskedRun> files, Condition condition, KeyRange range, Consumer<Selection> visitor) {
-        try (Pruner pruner = new Pruner(workshop, files, condition, range)) {
+        try (Pruner pruner = new Pruner(context, files, condition, range)) {
             while (!pruner.isDone()) {
                 Backlog backlog = new Backlog();
                 pruner.nextWave().forEach(found -> backlog.add(found.selection()));
@@ -71,7 +71,7 @@ public final class Planner implements AutoCloseable {
     public List<RoaringBitmap> select(List<MaskedRun> files, Condition condition) {
         List<RoaringBitmap> rows =
                 files.stream().map(run -> new RoaringBitmap()).toList();
-        try (Pruner pruner = new Pruner(workshop, files, condition, KeyRange.ALL)) {
+        try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
             while (!pruner.isDone()) {
                 pruner.nextWave().forEach(found -> rows.get(found.runNumber())
                         .or(found.selection().rows()));
@@ -86,7 +86,7 @@ public final class Planner implements AutoCloseable {
             throw LedgerlineException.badRequest(
                     "A plan is cut into 1 to " + MAX_SPLITS + " pieces, not " + count + ".");
         }
-        try (Pruner pruner = new Pruner(workshop, files, condition, KeyRange.ALL)) {
+        try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
             Splitter splitter = new Splitter(pruner, budget);
             return new Splits(splitter.survey(count), splitter.cut(count));
         }
@@ -97,7 +97,7 @@ public final class Planner implements AutoCloseable {
         if (filesPerSplit < 1) {
             throw LedgerlineException.badRequest("filesPerSplit must be at least 1, not " + filesPerSplit + ".");
         }
-        try (Pruner pruner = new Pruner(workshop, files, condition, KeyRange.ALL)) {
+        try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
             Splitter splitter = new Splitter(pruner, budget);
             long planned = splitter.survey(splitCount(liveFiles(files), filesPerSplit));
             return new Splits(
@@ -111,7 +111,7 @@ public final class Planner implements AutoCloseable {
 
     /** Plans without reading paths, and reports the work. */
     public Explanation explain(List<MaskedRun> files, Condition condition) {
-        try (Pruner pruner = new Pruner(workshop, files, condition, KeyRange.ALL)) {
+        try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
             while (!pruner.isDone()) {
                 pruner.nextWave();
             }
@@ -129,13 +129,13 @@ public final class Planner implements AutoCloseable {
      */
     public void prepare(Run newRun, List<MaskedRun> like) {
         if (Section.of(newRun).stream().anyMatch(Section::isWorthIndexing)) {
-            workshop.indexer.prepare(newRun, sectionsOf(like));
+            context.indexer.prepare(newRun, sectionsOf(like));
         }
     }
 
     /** The streams that {@link #prepare} would read. */
     public List<StreamId> streamsToPrepare(List<MaskedRun> like) {
-        return workshop.indexer.inUse(sectionsOf(like)).stream()
+        return context.indexer.inUse(sectionsOf(like)).stream()
                 .flatMap(FacetStreams::all)
                 .distinct()
                 .toList();
@@ -147,12 +147,12 @@ public final class Planner implements AutoCloseable {
 
     /** Whether indexes are being built in the background. */
     public boolean isIndexing() {
-        return workshop.indexer.isBuilding();
+        return context.indexer.isBuilding();
     }
 
     /** Stops building indexes. Those that are finished stay on the local disk for the next process. */
     @Override
     public void close() {
-        workshop.indexer.close();
+        context.indexer.close();
     }
 }

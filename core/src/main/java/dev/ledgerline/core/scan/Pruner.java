@@ -36,7 +36,7 @@ final class Pruner implements AutoCloseable {
 
     private record Task(int runNumber, Section section) {}
 
-    private final Workshop workshop;
+    private final PlanContext context;
     private final List<MaskedRun> files;
     private final Rule rule;
     private final KeyRange range;
@@ -52,13 +52,13 @@ final class Pruner implements AutoCloseable {
     private boolean mayPostpone;
     private long filesFound;
 
-    Pruner(Workshop workshop, List<MaskedRun> files, Condition condition, KeyRange range) {
-        this.workshop = workshop;
+    Pruner(PlanContext context, List<MaskedRun> files, Condition condition, KeyRange range) {
+        this.context = context;
         this.files = files;
         this.rule = condition.rule();
         this.range = range;
-        this.indexUse = new IndexUse(workshop.indexes, workshop.indexer);
-        indexUse.allow(workshop.fullScans.isCrowded() ? CROWDED_UNINDEXED_ROWS : URGENT_UNINDEXED_ROWS, false);
+        this.indexUse = new IndexUse(context.indexes, context.indexer);
+        indexUse.allow(context.fullScans.isCrowded() ? CROWDED_UNINDEXED_ROWS : URGENT_UNINDEXED_ROWS, false);
         compileTerms(rule);
         for (int number = 0; number < files.size(); number++) {
             for (Section section : Section.of(files.get(number).run())) {
@@ -77,7 +77,7 @@ final class Pruner implements AutoCloseable {
             PlanTerm term = new PlanTerm((Rule.Term) node);
             terms.add(term);
             termsByRule.put(node, term);
-            workshop.indexer.noteUse(term.filter.streams());
+            context.indexer.noteUse(term.filter.streams());
         }
     }
 
@@ -96,12 +96,12 @@ final class Pruner implements AutoCloseable {
 
     /** Runs {@code job} for each index on the cores, at the priority that the plan has earned so far. */
     void inParallel(int count, IntConsumer job) {
-        Cores cores = workshop.resources.cores();
+        Cores cores = context.resources.cores();
         boolean costly = scansInFull || rowsExamined.get() >= EXAMINED_ROWS_PER_WAVE;
         Priority priority = isSmall() && !costly ? Priority.URGENT : Priority.BULK;
         try (Cores.Urgent urgent = priority == Priority.URGENT ? cores.urgent() : null) {
             if (patient) {
-                workshop.seats.whileSeated(priority, () -> cores.forEach(priority, count, job));
+                context.permits.withPermit(priority, () -> cores.forEach(priority, count, job));
             } else {
                 cores.forEach(priority, count, job);
             }
@@ -132,12 +132,12 @@ final class Pruner implements AutoCloseable {
         if (!scansInFull) {
             runWave(found);
             scansInFull = indexUse.isAllowanceSpent();
-        } else if (patient && workshop.fullScans.isCrowded() && awaitIndex()) {
+        } else if (patient && context.fullScans.isCrowded() && awaitIndex()) {
             scansInFull = false;
             indexUse.allow(URGENT_UNINDEXED_ROWS, false);
         } else {
             indexUse.allow(UNINDEXED_ROWS_PER_TURN, true);
-            workshop.fullScans.inTurn(() -> runWave(found));
+            context.fullScans.inTurn(() -> runWave(found));
         }
         return found;
     }
@@ -146,7 +146,7 @@ final class Pruner implements AutoCloseable {
     private boolean awaitIndex() {
         FacetStreams wanted = indexUse.requestMostMissed(sections);
         if (wanted != null) {
-            workshop.fullScans.awaitIndex(wanted, mayPostpone);
+            context.fullScans.awaitIndex(wanted, mayPostpone);
         }
         return wanted != null;
     }
@@ -177,11 +177,11 @@ final class Pruner implements AutoCloseable {
     }
 
     private @Nullable RoaringBitmap liveRows(Task task) {
-        Tools tools = workshop.borrowTools();
+        PruneBuffers tools = context.borrowTools();
         SectionPruner pruner = new SectionPruner(task.section, termsByRule, indexUse, tools);
         RoaringBitmap rows = pruner.prune(rule, range);
         rowsExamined.addAndGet(pruner.rowsExamined());
-        workshop.returnTools(tools);
+        context.returnTools(tools);
         if (rows != null && !rows.isEmpty()) {
             files.get(task.runNumber).dead().removeFrom(rows);
         }

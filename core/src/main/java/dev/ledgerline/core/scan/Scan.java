@@ -37,13 +37,13 @@ public final class Scan implements AutoCloseable {
     private boolean ended;
     private boolean broken;
 
-    Scan(Workshop workshop, Pruner pruner, PlanFormat format) {
-        this.cores = workshop.resources.cores();
-        this.slowReads = workshop.resources.disk().slowReads();
+    Scan(PlanContext context, Pruner pruner, PlanFormat format) {
+        this.cores = context.resources.cores();
+        this.slowReads = context.resources.disk().slowReads();
         this.pruner = pruner;
         this.format = format;
-        this.staging = new Staging(workshop.resources.disk());
-        this.policy = new ChunkPolicy(workshop, format.sizes());
+        this.staging = new Staging(context.resources.disk());
+        this.policy = new ChunkPolicy(context, format.sizes());
     }
 
     /**

@@ -17,13 +17,13 @@ final class SectionPruner {
     private final Section section;
     private final IdentityHashMap<Rule, PlanTerm> terms;
     private final IndexUse indexUse;
-    private final Tools tools;
+    private final PruneBuffers tools;
     private int firstPart;
     private int endPart;
     private boolean postponed;
     private long rowsExamined;
 
-    SectionPruner(Section section, IdentityHashMap<Rule, PlanTerm> terms, IndexUse indexUse, Tools tools) {
+    SectionPruner(Section section, IdentityHashMap<Rule, PlanTerm> terms, IndexUse indexUse, PruneBuffers tools) {
         this.section = section;
         this.terms = terms;
         this.indexUse = indexUse;
@@ -82,7 +82,7 @@ final class SectionPruner {
         return section;
     }
 
-    Tools tools() {
+    PruneBuffers tools() {
         return tools;
     }
 

@@ -46,7 +46,7 @@ final class Combiner<W extends Combiner.Waiter> {
     boolean await(W item) {
         Waiter waiter = item;
         queue.add(item);
-        long deadline = platform.nanoTime() + Turns.PATIENCE.toNanos();
+        long deadline = platform.nanoTime() + LockWaits.PATIENCE.toNanos();
         while (!waiter.settled) {
             if (turn.tryLock()) {
                 withTurn(() -> {
@@ -77,7 +77,7 @@ final class Combiner<W extends Combiner.Waiter> {
 
     /** Runs {@code work} between two rounds. */
     void alone(String activity, Runnable work) {
-        Turns.await(turn, activity);
+        LockWaits.await(turn, activity);
         withTurn(work);
     }
 

@@ -91,7 +91,7 @@ public final class Feed {
         }
         Reader reader = new Reader();
         if (!readers.await(reader)) {
-            throw Turns.tooLong("catching up with the log");
+            throw LockWaits.tooLong("catching up with the log");
         }
         return sequencer.equals(reader.asked) ? reader.last : -1;
     }

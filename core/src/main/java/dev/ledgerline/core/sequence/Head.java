@@ -134,7 +134,7 @@ public final class Head {
     public TableState probe() {
         Probe probe = new Probe();
         if (!Trace.get(Phase.PROOF, () -> probes.await(probe))) {
-            throw Turns.tooLong("catching up with the log");
+            throw LockWaits.tooLong("catching up with the log");
         }
         return probe.found;
     }

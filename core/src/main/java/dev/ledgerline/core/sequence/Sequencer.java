@@ -125,7 +125,7 @@ public final class Sequencer {
     /** Returns false if the proposal was sent back for more preparation. */
     private boolean await(Ticket ticket) {
         if (!ticket.settled.tryAcquire()
-                && !Trace.get(Phase.TURN, () -> platform.acquire(ticket.settled, Turns.PATIENCE))) {
+                && !Trace.get(Phase.TURN, () -> platform.acquire(ticket.settled, LockWaits.PATIENCE))) {
             throw withdraw(ticket)
                     ? LedgerlineException.busy(
                             "The store is too slow to take more writes. Nothing was written. Try again.")

@@ -102,7 +102,7 @@ public final class Takeover {
     }
 
     private void inTurn(Runnable work) {
-        Turns.await(turn, "taking the table over");
+        LockWaits.await(turn, "taking the table over");
         try {
             IoClass.LOG.run(work);
         } finally {

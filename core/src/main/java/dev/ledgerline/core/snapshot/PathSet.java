@@ -38,7 +38,7 @@ public final class PathSet {
     private final Storage storage;
     private final List<MaskedRun> sources;
     private final long size;
-    private final Asked asked = new Asked();
+    private final SearchedRuns asked = new SearchedRuns();
     private final Map<RunId, RoaringBitmap> found = new LinkedHashMap<>();
     private @Nullable KeyBatch fewKeys;
     private Snapshot narrowed = Snapshot.EMPTY;

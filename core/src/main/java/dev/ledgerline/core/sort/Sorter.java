@@ -24,7 +24,7 @@ final class Sorter implements AutoCloseable {
     private final SpilledRuns spilled;
     private final Loan text;
     private final int sliceBytes;
-    private final List<Lane> lanes = new ArrayList<>();
+    private final List<SliceParser> lanes = new ArrayList<>();
 
     private SortBuffer adds = new SortBuffer();
     private SortBuffer removes = new SortBuffer();
@@ -38,12 +38,12 @@ final class Sorter implements AutoCloseable {
     Sorter(ActionSchema schema, Resources resources) {
         this.schema = schema;
         cores = resources.cores();
-        long baseBytes = 2 * SortBuffer.footprint(Lane.LEAST_LINES, schema.streams(), 0);
+        long baseBytes = 2 * SortBuffer.footprint(SliceParser.LEAST_LINES, schema.streams(), 0);
         memory = new SortMemory(resources.memory(), resources.platform(), baseBytes);
         spilled = new SpilledRuns(resources);
         text = resources.cache().newLoan();
         sliceBytes = (int) Math.max(1 << 10, Math.min(resources.memory().shareBytes(Use.COMMIT) / 384, 256 << 10));
-        lanes.add(new Lane(schema, sliceBytes));
+        lanes.add(new SliceParser(schema, sliceBytes));
     }
 
     /** How much text keeps the lanes busy for a round. */
@@ -59,12 +59,12 @@ final class Sorter implements AutoCloseable {
     void expectMany() {
         if (!memory.tryRequire(memory.workingSetBytes())) {
             spill();
-            lanes.forEach(Lane::reset);
+            lanes.forEach(SliceParser::reset);
             memory.await(memory.workingSetBytes());
         }
         long affordable = memory.workingSetBytes() / 4 / lanes.get(0).fullBytes();
         while (lanes.size() < Math.min(Math.min(cores.count(), MOST_LANES), affordable)) {
-            lanes.add(new Lane(schema, sliceBytes));
+            lanes.add(new SliceParser(schema, sliceBytes));
         }
     }
 
@@ -92,8 +92,8 @@ final class Sorter implements AutoCloseable {
 
     /** Gives back what long lines needed, since the next text may be long in coming. */
     void rest() {
-        if (lanes.stream().anyMatch(Lane::hadLongLine)) {
-            lanes.forEach(Lane::reset);
+        if (lanes.stream().anyMatch(SliceParser::hadLongLine)) {
+            lanes.forEach(SliceParser::reset);
             memory.keep(adds.bytes() + removes.bytes());
         }
     }
@@ -136,7 +136,7 @@ final class Sorter implements AutoCloseable {
         spilled.close();
     }
 
-    private void parseRound(byte[] text, List<Lane> busy) {
+    private void parseRound(byte[] text, List<SliceParser> busy) {
         makeRoom(busy);
         if (busy.size() == 1) {
             busy.get(0).parse(text);
@@ -148,7 +148,7 @@ final class Sorter implements AutoCloseable {
         busy.forEach(this::take);
     }
 
-    private void take(Lane lane) {
+    private void take(SliceParser lane) {
         lane.check();
         if (!memory.tryHold(bytesWith(lane))) {
             spill();
@@ -159,12 +159,12 @@ final class Sorter implements AutoCloseable {
         dataChange |= lane.changesData();
     }
 
-    private long bytesWith(Lane lane) {
+    private long bytesWith(SliceParser lane) {
         return laneBytes + adds.bytesWith(lane.adds()) + removes.bytesWith(lane.removes());
     }
 
     /** Holds enough for the round to end without waiting: at worst, each lane's rows go into empty buffers. */
-    private void makeRoom(List<Lane> busy) {
+    private void makeRoom(List<SliceParser> busy) {
         measure(busy);
         if (memory.tryRequire(roundNeedsBytes) && memory.tryHold(laneBytes + adds.bytes() + removes.bytes())) {
             return;
@@ -172,16 +172,16 @@ final class Sorter implements AutoCloseable {
         spill();
         measure(busy);
         if (!memory.tryRequire(roundNeedsBytes)) {
-            lanes.subList(busy.size(), lanes.size()).forEach(Lane::reset);
-            busy.forEach(Lane::shrink);
+            lanes.subList(busy.size(), lanes.size()).forEach(SliceParser::reset);
+            busy.forEach(SliceParser::shrink);
             measure(busy);
             memory.await(roundNeedsBytes);
         }
     }
 
-    private void measure(List<Lane> busy) {
-        laneBytes = lanes.stream().mapToLong(Lane::bytes).sum();
-        long copyBytes = busy.stream().mapToLong(Lane::copyBytes).max().orElse(0);
+    private void measure(List<SliceParser> busy) {
+        laneBytes = lanes.stream().mapToLong(SliceParser::bytes).sum();
+        long copyBytes = busy.stream().mapToLong(SliceParser::copyBytes).max().orElse(0);
         roundNeedsBytes = spilled.isEmpty() ? laneBytes + copyBytes : memory.withRoomForRuns(laneBytes + copyBytes);
     }
 

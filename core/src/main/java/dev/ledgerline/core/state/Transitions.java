@@ -7,7 +7,7 @@ import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.Receipts;
-import dev.ledgerline.core.log.Shelf;
+import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Derivation;
@@ -224,14 +224,14 @@ public final class Transitions {
             return DatedRun.ids(layout.keys()).contains(run.id()) ? state : diverge(state);
         }
         List<Receipt> unsaved = Receipts.of(receipts).withoutFirst((int) run.count());
-        return state.withLayout(
-                layout.withShelf(Shelf.KEYS, plus(layout.keys(), List.of(run))).withReceipts(unsaved));
+        return state.withLayout(layout.withShelf(RecordKind.KEYS, plus(layout.keys(), List.of(run)))
+                .withReceipts(unsaved));
     }
 
     private static TableState claim(TableState state, Entry.Claimed entry) {
         Layout layout = state.layout();
         List<DatedRun> removals = Swap.apply(layout.removals(), DatedRun::id, entry.consumed(), List.of());
-        return state.withLayout(layout.withShelf(Shelf.REMOVALS, removals).withClaims(entry.claims()))
+        return state.withLayout(layout.withShelf(RecordKind.REMOVALS, removals).withClaims(entry.claims()))
                 .withUpkeep(state.upkeep().vacuumed(entry.oldestVersion()));
     }
 

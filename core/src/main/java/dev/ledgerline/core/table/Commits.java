@@ -37,15 +37,15 @@ final class Commits {
     private final Storage storage;
     private final Planner planner;
     private final Router router;
-    private final Scout scout;
+    private final EarlyLookup earlyLookup;
 
-    Commits(TableLog table, Planner planner, Scout scout, Router router) {
+    Commits(TableLog table, Planner planner, EarlyLookup earlyLookup, Router router) {
         this.table = table;
         this.pin = Objects.requireNonNull(table.pin());
         this.storage = table.storage();
         this.planner = planner;
         this.router = router;
-        this.scout = scout;
+        this.earlyLookup = earlyLookup;
     }
 
     ChangeBuilder newChange(TableState state) {
@@ -100,10 +100,10 @@ final class Commits {
 
     private Pending<CommitResult> send(TableState state, CommitRequest commit) {
         Change change = commit.change();
-        Indexing.ahead(storage, planner, state, change.adds());
+        IndexAhead.ahead(storage, planner, state, change.adds());
         boolean isSmall = change.addCount() + change.removeCount() <= URGENT_ACTIONS;
         try (Cores.Urgent unused = isSmall ? storage.resources().cores().urgent() : null) {
-            return router.begin(new Request.Commit(commit, scout.ofCommit(change)))
+            return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)))
                     .map(answer -> new CommitResult(answer.number(), answer.skipped()));
         }
     }

@@ -89,7 +89,7 @@ public final class Ledger implements AutoCloseable {
         TableState state = table.log().head().current();
         String id = state.tableOfKey(hash);
         if (id == null && state.exists()) {
-            throw Desk.exists(name, state);
+            throw Leader.exists(name, state);
         } else if (id == null) {
             String fresh = new UUID(platform.randomLong(), platform.randomLong()).toString();
             id = table.router().ask(new Request.Create(hash, fresh, definition)).tableId();
@@ -159,7 +159,7 @@ public final class Ledger implements AutoCloseable {
     public List<TableStatus> status() {
         return tables.all().stream()
                 .filter(table -> table.log().head().peek().exists())
-                .map(table -> table.chores().status())
+                .map(table -> table.maintenance().status())
                 .toList();
     }
 
@@ -177,19 +177,19 @@ public final class Ledger implements AutoCloseable {
 
     /** Writes the oldest checkpoints that are due in each table. Returns whether there was any to write. */
     public boolean checkpointDue() {
-        return forEachTable(Chores::checkpoint);
+        return forEachTable(TableMaintenance::checkpoint);
     }
 
     /** Does at most one compaction of each size for each table. Returns whether there was any to do. */
     public boolean compactDue() {
-        boolean small = compactDue(Compactor.Lane.SMALL);
-        return compactDue(Compactor.Lane.LARGE) || small;
+        boolean small = compactDue(Compactor.Size.SMALL);
+        return compactDue(Compactor.Size.LARGE) || small;
     }
 
     /** Fetches a few runs ahead of need for each table. Returns whether there was any. */
     public boolean warmDue() {
         boolean worked = false;
-        for (RunKeeper.Lane lane : RunKeeper.Lane.values()) {
+        for (RunKeeper.Kind lane : RunKeeper.Kind.values()) {
             worked |= warm(lane);
         }
         return worked;
@@ -221,8 +221,8 @@ public final class Ledger implements AutoCloseable {
         tables.close();
     }
 
-    boolean compactDue(Compactor.Lane lane) {
-        return forEachTable(chores -> chores.compact(lane));
+    boolean compactDue(Compactor.Size lane) {
+        return forEachTable(maintenance -> maintenance.compact(lane));
     }
 
     Platform platform() {
@@ -232,7 +232,7 @@ public final class Ledger implements AutoCloseable {
     /** Follows one table's log, which may be the first reading of it. */
     void follow(OpenTable table) {
         boolean wasLoaded = tables.isLoaded(table.name());
-        table.chores().follow();
+        table.maintenance().follow();
         if (!wasLoaded) {
             tables.remeasure(table);
         }
@@ -246,8 +246,8 @@ public final class Ledger implements AutoCloseable {
         return tables.all();
     }
 
-    boolean warm(RunKeeper.Lane lane) {
-        return forEachTable(chores -> chores.warm(lane));
+    boolean warm(RunKeeper.Kind lane) {
+        return forEachTable(maintenance -> maintenance.warm(lane));
     }
 
     void follow() {
@@ -255,11 +255,11 @@ public final class Ledger implements AutoCloseable {
     }
 
     void watch() {
-        tables.all().forEach(table -> table.chores().watch());
+        tables.all().forEach(table -> table.maintenance().watch());
     }
 
     void tend() {
-        tables.all().forEach(table -> table.chores().tend());
+        tables.all().forEach(table -> table.maintenance().tend());
         discover();
     }
 
@@ -289,7 +289,7 @@ public final class Ledger implements AutoCloseable {
     }
 
     void clean() {
-        tables.all().forEach(table -> table.chores().clean());
+        tables.all().forEach(table -> table.maintenance().clean());
     }
 
     static String requireName(String name) {
@@ -301,10 +301,10 @@ public final class Ledger implements AutoCloseable {
         return name;
     }
 
-    private boolean forEachTable(Predicate<Chores> work) {
+    private boolean forEachTable(Predicate<TableMaintenance> work) {
         boolean worked = false;
         for (OpenTable table : tables.all()) {
-            worked |= work.test(table.chores());
+            worked |= work.test(table.maintenance());
         }
         return worked;
     }

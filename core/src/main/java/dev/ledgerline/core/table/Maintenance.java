@@ -5,7 +5,7 @@ import dev.ledgerline.core.platform.IoClass;
 import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.upkeep.Compactor.Lane;
+import dev.ledgerline.core.upkeep.Compactor.Size;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -51,16 +51,20 @@ public final class Maintenance implements AutoCloseable {
         this.ledger = ledger;
         this.platform = ledger.platform();
         this.kinds = List.of(
-                whileDue("checkpoint", 4, Duration.ofMillis(10), Chores::checkpoint),
-                whileDue("compact-small", 2, Duration.ofMillis(100), chores -> chores.compact(Lane.SMALL)),
-                whileDue("compact-large", 1, Duration.ofMillis(500), chores -> chores.compact(Lane.LARGE)),
-                whileDue("warm-small", 2, Duration.ofMillis(20), chores -> chores.warm(RunKeeper.Lane.SMALL)),
-                whileDue("warm-large", 1, Duration.ofMillis(50), chores -> chores.warm(RunKeeper.Lane.LARGE)),
-                whileDue("warm-results", 1, Duration.ofMillis(100), chores -> chores.warm(RunKeeper.Lane.RESULTS)),
+                whileDue("checkpoint", 4, Duration.ofMillis(10), TableMaintenance::checkpoint),
+                whileDue("compact-small", 2, Duration.ofMillis(100), maintenance -> maintenance.compact(Size.SMALL)),
+                whileDue("compact-large", 1, Duration.ofMillis(500), maintenance -> maintenance.compact(Size.LARGE)),
+                whileDue("warm-small", 2, Duration.ofMillis(20), maintenance -> maintenance.warm(RunKeeper.Kind.SMALL)),
+                whileDue("warm-large", 1, Duration.ofMillis(50), maintenance -> maintenance.warm(RunKeeper.Kind.LARGE)),
+                whileDue(
+                        "warm-results",
+                        1,
+                        Duration.ofMillis(100),
+                        maintenance -> maintenance.warm(RunKeeper.Kind.RESULTS)),
                 kind("follow", 8, FOLLOW_EVERY, this::follow),
-                every("watch", 8, Duration.ofMillis(250), Chores::watch),
-                every("tend", 2, Duration.ofMillis(500), Chores::tend),
-                every("clean", 2, Duration.ofSeconds(1), Chores::clean));
+                every("watch", 8, Duration.ofMillis(250), TableMaintenance::watch),
+                every("tend", 2, Duration.ofMillis(500), TableMaintenance::tend),
+                every("clean", 2, Duration.ofSeconds(1), TableMaintenance::clean));
     }
 
     public static Maintenance start(Ledger ledger) {
@@ -119,16 +123,16 @@ public final class Maintenance implements AutoCloseable {
                 Math.max(FOLLOW_EVERY.toMillis(), Math.min(COMMITS_PER_LOOK * quietMillis, idleMillis)));
     }
 
-    private Kind every(String name, int mostThreads, Duration pause, Consumer<Chores> work) {
+    private Kind every(String name, int mostThreads, Duration pause, Consumer<TableMaintenance> work) {
         return kind(name, mostThreads, pause, table -> {
-            work.accept(table.chores());
+            work.accept(table.maintenance());
             return pause;
         });
     }
 
     /** {@code work} returns whether there was any. */
-    private Kind whileDue(String name, int mostThreads, Duration pause, Predicate<Chores> work) {
-        return kind(name, mostThreads, pause, table -> work.test(table.chores()) ? Duration.ZERO : pause);
+    private Kind whileDue(String name, int mostThreads, Duration pause, Predicate<TableMaintenance> work) {
+        return kind(name, mostThreads, pause, table -> work.test(table.maintenance()) ? Duration.ZERO : pause);
     }
 
     private Kind kind(String name, int mostThreads, Duration pause, Function<OpenTable, Duration> work) {

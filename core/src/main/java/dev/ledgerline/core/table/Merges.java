@@ -8,9 +8,9 @@ import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.merge.MergeDesk;
 import dev.ledgerline.core.merge.MergeObjects;
 import dev.ledgerline.core.merge.MergePlan;
+import dev.ledgerline.core.merge.MergeTracker;
 import dev.ledgerline.core.merge.OpeningSearch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.scan.HeldCondition;
@@ -59,7 +59,7 @@ public final class Merges {
 
     private MergeInfo openOnce(MergeRequest request, String key) {
         TableState state = table.current();
-        RunId id = MergeDesk.newId(state, request, key);
+        RunId id = MergeTracker.newId(state, request, key);
         RunId earlier = new OpeningSearch(storage, id).findIn(state);
         if (earlier != null) {
             return get(earlier.toString());
@@ -95,9 +95,9 @@ public final class Merges {
         if (open.isPresent()) {
             return info(open.get());
         }
-        Long version = MergeDesk.versionOf(table, state, merge);
+        Long version = MergeTracker.versionOf(table, state, merge);
         if (version == null || merge.bornSlot() < state.upkeep().cleanup().floorSlot()) {
-            throw MergeDesk.notOpen(id);
+            throw MergeTracker.notOpen(id);
         }
         return info(merge, new MergeObjects(storage, merge).plan(), List.of(), version);
     }
@@ -173,7 +173,7 @@ public final class Merges {
             throw LedgerlineException.badRequest(
                     "A result's runs must be written with the merge's slot, " + merge.bornSlot() + ".");
         }
-        Indexing.ahead(storage, planner, table.head().peek(), result.adds());
+        IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
         return () -> new MergeObjects(storage, merge).writeResult(task, result);
     }
 
@@ -219,14 +219,14 @@ public final class Merges {
     }
 
     private TableState requireKnown(TableState state, RunId merge) {
-        if (state.merge(merge).isEmpty() && MergeDesk.versionOf(table, state, merge) == null) {
-            throw MergeDesk.notOpen(merge);
+        if (state.merge(merge).isEmpty() && MergeTracker.versionOf(table, state, merge) == null) {
+            throw MergeTracker.notOpen(merge);
         }
         return state;
     }
 
     private static Entry.MergeOpened requireTask(TableState state, String id, int task) {
-        Entry.MergeOpened merge = state.merge(parse(id)).orElseThrow(() -> MergeDesk.notOpen(id));
+        Entry.MergeOpened merge = state.merge(parse(id)).orElseThrow(() -> MergeTracker.notOpen(id));
         if (task < 0 || task >= merge.tasks()) {
             throw LedgerlineException.notFound(
                     "Merge " + id + " has no task " + task + "; it has 0 to " + (merge.tasks() - 1) + ".");
@@ -252,7 +252,7 @@ public final class Merges {
     private static RunId parse(String id) {
         RunId merge = RunId.parse(id);
         if (merge == null) {
-            throw MergeDesk.notOpen(id);
+            throw MergeTracker.notOpen(id);
         }
         return merge;
     }

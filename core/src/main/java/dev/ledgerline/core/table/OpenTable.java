@@ -22,15 +22,15 @@ final class OpenTable {
     private static final int FIXED_BYTES = 8 << 10;
 
     private final TableLog table;
-    private final Desks desks;
+    private final CurrentLeader currentLeader;
     private final Planner planner;
     private final Store dataFiles;
     private final Store root;
     private final Recovery recovery;
     private final Router router;
     private final Feed feed;
-    private final Scout scout;
-    private final Chores chores;
+    private final EarlyLookup earlyLookup;
+    private final TableMaintenance maintenance;
     private final CompactionLeases compactionLeases;
     private final LeaseGate leaseGate;
     private final SharedJob<VerifyReport> verification;
@@ -47,13 +47,13 @@ final class OpenTable {
         this.dataFiles = root.under(name);
         this.root = root;
         this.recovery = new Recovery(table);
-        Upkeepers upkeepers = Upkeepers.of(table, planner, maxTailBytes);
-        this.desks = new Desks(table, inTerm -> new Desk(inTerm, planner, upkeepers));
-        this.router = new Router(table, peers, desks, recovery);
+        BackgroundJobs jobs = BackgroundJobs.of(table, planner, maxTailBytes);
+        this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs));
+        this.router = new Router(table, peers, currentLeader, recovery);
         this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
-        this.scout = new Scout(table, keeper::isLocal);
-        this.chores = new Chores(root, table, desks, router, feed, recovery, keeper, peers);
+        this.earlyLookup = new EarlyLookup(table, keeper::isLocal);
+        this.maintenance = new TableMaintenance(root, table, currentLeader, router, feed, recovery, keeper, peers);
         this.compactionLeases = new CompactionLeases(table, router);
         this.leaseGate = new LeaseGate(resources.platform()::nanoTime);
         this.verification = new SharedJob<>(resources.platform(), () -> Verifier.verify(table));
@@ -83,12 +83,12 @@ final class OpenTable {
         return feed;
     }
 
-    Chores chores() {
-        return chores;
+    TableMaintenance maintenance() {
+        return maintenance;
     }
 
     Commits commits(TableLog pinned) {
-        return new Commits(pinned, planner, scout, router);
+        return new Commits(pinned, planner, earlyLookup, router);
     }
 
     Merges merges(TableLog pinned) {
@@ -107,11 +107,11 @@ final class OpenTable {
             known = new Measured(state.identity(), StateSize.of(state.definition()));
             measured = known;
         }
-        Desk desk = desks.current();
+        Leader leader = currentLeader.current();
         return FIXED_BYTES
                 + known.bytes
                 + StateSize.ofChangingParts(state)
-                + (desk == null ? 0 : desk.merges().retainedBytes());
+                + (leader == null ? 0 : leader.merges().retainedBytes());
     }
 
     VerifyReport verify() {

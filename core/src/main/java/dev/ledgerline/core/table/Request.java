@@ -43,25 +43,25 @@ sealed interface Request {
         }
     }
 
-    Answer answer(Desk desk);
+    Answer answer(Leader leader);
 
     /** Like {@link #answer}. A kind that comes in crowds leaves its wait for the log to the caller. */
-    default Pending<Answer> begin(Desk desk) {
-        return Pending.done(answer(desk));
+    default Pending<Answer> begin(Leader leader) {
+        return Pending.done(answer(leader));
     }
 
     /** Answered with the id of the table that this key has created, now or before. */
     record Create(String key, String id, TableDefinition definition) implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            return Answer.ofTable(desk.create(key, id, definition));
+        public Answer answer(Leader leader) {
+            return Answer.ofTable(leader.create(key, id, definition));
         }
     }
 
     record Drop(String key, String id) implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            return Answer.ofTable(desk.drop(key, id));
+        public Answer answer(Leader leader) {
+            return Answer.ofTable(leader.drop(key, id));
         }
     }
 
@@ -71,83 +71,86 @@ sealed interface Request {
         }
 
         @Override
-        public Answer answer(Desk desk) {
-            return begin(desk).finish();
+        public Answer answer(Leader leader) {
+            return begin(leader).finish();
         }
 
         @Override
-        public Pending<Answer> begin(Desk desk) {
-            return desk.commit(commit, findings).map(Answer::of);
+        public Pending<Answer> begin(Leader leader) {
+            return leader.commit(commit, findings).map(Answer::of);
         }
     }
 
     record Checkpoint(boolean full) implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            return Answer.of(desk.checkpoint(full));
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.checkpoint(full));
         }
     }
 
     record OpenMerge(String tableId, Entry.MergeOpened merge) implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            return Answer.ofJob(desk.merges().open(tableId, merge));
+        public Answer answer(Leader leader) {
+            return Answer.ofJob(leader.merges().open(tableId, merge));
         }
     }
 
     record CommitMerge(RunId id) implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            return Answer.of(desk.merges().commit(id));
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.merges().commit(id));
         }
     }
 
     record AbandonMerge(String tableId, RunId id) implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            desk.merges().abandon(tableId, id);
+        public Answer answer(Leader leader) {
+            leader.merges().abandon(tableId, id);
             return Answer.of(NOTHING);
         }
     }
 
     record TakeLease(RunId merge) implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            Integer task = desk.merges().lease(merge);
+        public Answer answer(Leader leader) {
+            Integer task = leader.merges().lease(merge);
             return Answer.of(task == null ? NOTHING : task);
         }
     }
 
     record TakeCompaction() implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            return Answer.ofJob(desk.compactor().offers().take());
+        public Answer answer(Leader leader) {
+            return Answer.ofJob(leader.compactor().offers().take());
         }
     }
 
     record Preview(
             String coordinator,
-            Compactor.Lane lane,
+            Compactor.Size lane,
             @Nullable RunId ready) implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            return new Answer(0, null, desk.compactor().previews(lane).visit(coordinator, ready), null, false);
+        public Answer answer(Leader leader) {
+            return new Answer(0, null, leader.compactor().previews(lane).visit(coordinator, ready), null, false);
         }
     }
 
     /** Answered with {@link #NOTHING} if there is no such merge or compaction. */
     record RenewLease(RunId id, int task) implements Request {
         @Override
-        public Answer answer(Desk desk) {
+        public Answer answer(Leader leader) {
             return Answer.of(
-                    desk.merges().renew(id, task) || desk.compactor().offers().renew(id) ? task : NOTHING);
+                    leader.merges().renew(id, task)
+                                    || leader.compactor().offers().renew(id)
+                            ? task
+                            : NOTHING);
         }
     }
 
     record MakeClaim(List<RunId> consumed, @Nullable RunRef dead) implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            desk.claims().claim(consumed, dead);
+        public Answer answer(Leader leader) {
+            leader.claims().claim(consumed, dead);
             return Answer.of(NOTHING);
         }
     }
@@ -155,15 +158,15 @@ sealed interface Request {
     /** Answered with {@link #NOTHING} if there is nothing left to delete. */
     record ShareClaim(RunId id) implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            return Answer.of(desk.claims().share(id) ? 0 : NOTHING);
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.claims().share(id) ? 0 : NOTHING);
         }
     }
 
     record FinishClaim(RunId id) implements Request {
         @Override
-        public Answer answer(Desk desk) {
-            desk.claims().finish(id);
+        public Answer answer(Leader leader) {
+            leader.claims().finish(id);
             return Answer.of(NOTHING);
         }
     }

@@ -35,19 +35,19 @@ final class Router {
     private final Head head;
     private final Platform platform;
     private final Peers peers;
-    private final Desks desks;
+    private final CurrentLeader currentLeader;
     private final Recovery recovery;
-    private final Silence silence = new Silence();
+    private final SequencerHealth health = new SequencerHealth();
 
     /** A request for the sequencer of one term, which the next fence makes void. */
     private record Forwarded(long term, Request request) {}
 
-    Router(TableLog table, Peers peers, Desks desks, Recovery recovery) {
+    Router(TableLog table, Peers peers, CurrentLeader currentLeader, Recovery recovery) {
         this.table = table;
         this.head = table.head();
         this.platform = table.storage().platform();
         this.peers = peers;
-        this.desks = desks;
+        this.currentLeader = currentLeader;
         this.recovery = recovery;
     }
 
@@ -76,7 +76,7 @@ final class Router {
     Request.@Nullable Answer tryAsk(TableState state, Request request) {
         Entry.Fence sequencer = state.sequencer();
         try {
-            return sequencer == null || !canCall(sequencer.address()) || silence.isOf(sequencer)
+            return sequencer == null || !canCall(sequencer.address()) || health.isOf(sequencer)
                     ? null
                     : call(sequencer, request).finish().value();
         } catch (PeerUnreachableException | LedgerlineException e) {
@@ -103,8 +103,9 @@ final class Router {
                             takeOver(state);
                         }
                     }
-                    Desk desk = desks.current();
-                    return carryOut(forwarded.request(), desk != null && desk.term() == forwarded.term() ? desk : null);
+                    Leader leader = currentLeader.current();
+                    return carryOut(
+                            forwarded.request(), leader != null && leader.term() == forwarded.term() ? leader : null);
                 })
                 .map(Envelope.MESSAGE::seal);
     }
@@ -117,31 +118,31 @@ final class Router {
         table.takeover().attempt(seen, peers.self());
     }
 
-    private Pending<Request.Answer> carryOut(Request request, @Nullable Desk desk) {
-        if (desk == null) {
+    private Pending<Request.Answer> carryOut(Request request, @Nullable Leader leader) {
+        if (leader == null) {
             throw new NotSequencerException();
         }
-        return recovery.around(() -> request.begin(desk))
-                .recovering(CorruptException.class, damage -> recovery.around(() -> request.answer(desk)));
+        return recovery.around(() -> request.begin(leader))
+                .recovering(CorruptException.class, damage -> recovery.around(() -> request.answer(leader)));
     }
 
     private boolean canCall(String address) {
         return !address.isEmpty() && !peers.self().isEmpty() && !address.equals(peers.self());
     }
 
-    Silence silence() {
-        return silence;
+    SequencerHealth health() {
+        return health;
     }
 
     /** For a write that has waited since {@code sinceNanos}. Returns whether {@code silent} is out of the way. */
     private boolean depose(Entry.Fence silent, long sinceNanos) {
-        silence.missed(silent);
+        health.missed(silent);
         if (deposeIfQuiet(silent, sinceNanos)) {
             return true;
         }
         // A third that answers may only mean that this process's own network has been mended, so it is asked again.
         boolean isTheOneCutOff =
-                (silence.hasHeard(silent) ? reachesWitnessOf(silent) : wasMuteFromTheStart(silent)) && !isBack(silent);
+                (health.hasHeard(silent) ? reachesWitnessOf(silent) : wasMuteFromTheStart(silent)) && !isBack(silent);
         for (int race = 0; race < FENCE_RACES && isTheOneCutOff; race++) {
             TableState state = head.look();
             if (!state.isSequencedBy(silent.term())) {
@@ -154,9 +155,9 @@ final class Router {
 
     /** Whether nobody has ever reached it, though there was time to, while this process reaches those it knew before. */
     private boolean wasMuteFromTheStart(Entry.Fence silent) {
-        Entry.Fence before = silence.lastHeard();
+        Entry.Fence before = health.lastHeard();
         return before != null
-                && silence.hasTriedSince(silent, platform.nanoTime() - TIME_TO_BE_WITNESSED.toNanos())
+                && health.hasTriedSince(silent, platform.nanoTime() - TIME_TO_BE_WITNESSED.toNanos())
                 && Witnesses.of(table.storage(), silent).isEmpty()
                 && Stream.concat(Witnesses.of(table.storage(), before).stream(), Stream.of(before.address()))
                         .filter(address -> !address.equals(silent.address()))
@@ -166,7 +167,7 @@ final class Router {
     private boolean isBack(Entry.Fence silent) {
         boolean answers = peers.answersPromptly(silent.address());
         if (answers) {
-            silence.heard(silent);
+            health.heard(silent);
         }
         return answers;
     }
@@ -248,15 +249,15 @@ final class Router {
                 }
                 takeOver(state);
             }
-            return carryOut(request, desks.current());
+            return carryOut(request, currentLeader.current());
         }
 
         private Pending<Request.Answer> forward(Entry.Fence sequencer) {
             long startNanos = platform.nanoTime();
-            silence.trying(sequencer, startNanos);
-            if (silence.isOf(sequencer) && !isAliveAfterAll(sequencer)) {
+            health.trying(sequencer, startNanos);
+            if (health.isOf(sequencer) && !isAliveAfterAll(sequencer)) {
                 // It may hear this process without being heard, and each request sent would keep its log moving.
-                throw depose(sequencer, startNanos) || !silence.isOf(sequencer)
+                throw depose(sequencer, startNanos) || !health.isOf(sequencer)
                         ? new NotSequencerException()
                         : LedgerlineException.busy(
                                 "The table's sequencer does not answer this coordinator. Nothing was written. Try another.");
@@ -270,7 +271,7 @@ final class Router {
             try {
                 Reply reply = pending.finish();
                 if (!reply.isStoreTrouble()) {
-                    silence.heard(sequencer);
+                    health.heard(sequencer);
                     return reply.valueOrThrow();
                 }
                 problem = reply.detail();

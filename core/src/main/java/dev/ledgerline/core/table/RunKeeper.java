@@ -46,7 +46,7 @@ final class RunKeeper {
     private static final Duration LOOK_AGAIN_EVERY = Duration.ofSeconds(30);
 
     /** Each has a thread of its own, so that a new small run waits neither for a large one nor for a merge's hundreds. */
-    enum Lane {
+    enum Kind {
         SMALL,
         LARGE,
         RESULTS
@@ -92,21 +92,21 @@ final class RunKeeper {
     }
 
     /** Fetches a little of what is missing. Returns whether there was anything. */
-    boolean runDue(Lane lane) {
+    boolean runDue(Kind lane) {
         TableState state = table.head().peek();
-        if (lane == Lane.SMALL) {
+        if (lane == Kind.SMALL) {
             loadBitmaps(state);
             firstSlot = state.exists() ? Math.min(firstSlot, state.slot()) : firstSlot;
         }
         Holdings holdings =
                 switch (lane) {
-                    case SMALL -> hold(lane, small, runsOfSize(Compactor.Lane.SMALL, small, state));
-                    case LARGE -> hold(lane, large, runsOfSize(Compactor.Lane.LARGE, large, state));
+                    case SMALL -> hold(lane, small, runsOfSize(Compactor.Size.SMALL, small, state));
+                    case LARGE -> hold(lane, large, runsOfSize(Compactor.Size.LARGE, large, state));
                     case RESULTS -> hold(lane, results, resultsOfMerges(state));
                 };
         List<Wanted> missing = holdings.wanted.stream()
                 .filter(each -> !holdings.tried.contains(each.run.id()))
-                .limit(lane == Lane.RESULTS ? RESULTS_PER_ROUND : SMALL_RUNS_AT_ONCE)
+                .limit(lane == Kind.RESULTS ? RESULTS_PER_ROUND : SMALL_RUNS_AT_ONCE)
                 .toList();
         if (missing.isEmpty()) {
             return false;
@@ -115,7 +115,7 @@ final class RunKeeper {
                 .takeWhile(each -> isCached && Runs.isSmall(each.run))
                 .toList();
         // Plans are asking for a small live run already, and would only fetch it themselves. So would a merge's commit.
-        IoClass ioClass = lane != Lane.LARGE && !together.isEmpty() ? IoClass.FOREGROUND : IoClass.FILL_AHEAD;
+        IoClass ioClass = lane != Kind.LARGE && !together.isEmpty() ? IoClass.FOREGROUND : IoClass.FILL_AHEAD;
         ioClass.run(() -> fetch(together.isEmpty() ? missing.subList(0, 1) : together, holdings, state));
         return true;
     }
@@ -139,10 +139,10 @@ final class RunKeeper {
     }
 
     /** The live runs and the next output of a compaction, smallest first. Then what a sequencer would ask about keys. */
-    private List<Wanted> runsOfSize(Compactor.Lane size, Holdings holdings, TableState state) {
+    private List<Wanted> runsOfSize(Compactor.Size size, Holdings holdings, TableState state) {
         List<Wanted> wanted = new ArrayList<>();
         RunRef next = upcoming.next(size, state, holdings.tried::contains);
-        Stream.concat(liveRuns(state).filter(run -> Compactor.Lane.of(run.rows()) == size), Stream.ofNullable(next))
+        Stream.concat(liveRuns(state).filter(run -> Compactor.Size.of(run.rows()) == size), Stream.ofNullable(next))
                 .sorted(Comparator.comparingInt(RunRef::rows))
                 .forEach(run -> wanted.add(new Wanted(
                         run,
@@ -151,7 +151,7 @@ final class RunKeeper {
                                 : Need.ENTRIES)));
         state.layout().keys().stream()
                 .map(DatedRun::ref)
-                .filter(run -> isCached && !run.isInline() && Compactor.Lane.of(run.rows()) == size)
+                .filter(run -> isCached && !run.isInline() && Compactor.Size.of(run.rows()) == size)
                 .forEach(run -> wanted.add(new Wanted(run, Need.FILTERS)));
         return wanted;
     }
@@ -179,7 +179,7 @@ final class RunKeeper {
     }
 
     /** Has the disk hold what belongs to the wanted runs, and forgets the others. */
-    private Holdings hold(Lane lane, Holdings holdings, List<Wanted> wanted) {
+    private Holdings hold(Kind lane, Holdings holdings, List<Wanted> wanted) {
         if (!wanted.equals(holdings.wanted)) {
             holdings.wanted = wanted;
             Set<RunId> ids = wanted.stream().map(each -> each.run.id()).collect(Collectors.toSet());
@@ -209,7 +209,7 @@ final class RunKeeper {
                 if (fetch(missing.get(i), holdings, indexed)) {
                     oneCore.lock();
                     try {
-                        Indexing.ahead(storage, planner, state, List.of(missing.get(i).run));
+                        IndexAhead.ahead(storage, planner, state, List.of(missing.get(i).run));
                     } finally {
                         oneCore.unlock();
                     }

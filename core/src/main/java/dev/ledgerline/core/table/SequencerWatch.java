@@ -57,15 +57,15 @@ final class SequencerWatch {
         }
         long askedNanos = platform.nanoTime();
         if (!sequencer.address().isEmpty() && peers.isAlive(sequencer.address())) {
-            router.silence().heard(sequencer);
+            router.health().heard(sequencer);
             if (!sequencer.equals(witnessed)) {
                 Witnesses.join(storage, sequencer, peers.self());
                 witnessed = sequencer;
             }
             return;
         }
-        router.silence().missed(sequencer);
-        if (router.silence().hasHeard(sequencer) || hasPassed(STRANGERS_GRACE, watchedSinceNanos)) {
+        router.health().missed(sequencer);
+        if (router.health().hasHeard(sequencer) || hasPassed(STRANGERS_GRACE, watchedSinceNanos)) {
             router.deposeIfQuiet(sequencer, askedNanos);
         }
     }

@@ -45,7 +45,7 @@ public final class Table {
     private final Recovery recovery;
     private final Router router;
     private final Commits commits;
-    private final Chronicle chronicle;
+    private final CommitHistory history;
 
     Table(OpenTable shared, @Nullable String id) {
         this.shared = shared;
@@ -55,7 +55,7 @@ public final class Table {
         this.recovery = shared.recovery();
         this.router = shared.router();
         this.commits = shared.commits(table);
-        this.chronicle = new Chronicle(table);
+        this.history = new CommitHistory(table);
     }
 
     public String name() {
@@ -198,7 +198,7 @@ public final class Table {
 
     public CommitView commitAt(long version) {
         return version == 0
-                ? withHead(chronicle::creation)
+                ? withHead(history::creation)
                 : commits(version, version).get(0);
     }
 
@@ -207,7 +207,7 @@ public final class Table {
      * hold.
      */
     public List<CommitView> commits(long first, long last) {
-        return withHead(head -> chronicle.commits(head, first, last));
+        return withHead(head -> history.commits(head, first, last));
     }
 
     /** Up to {@code limit} retained versions before {@code beforeVersion}, newest first. */
@@ -215,7 +215,7 @@ public final class Table {
         if (limit < 1 || limit > MAX_HISTORY) {
             throw LedgerlineException.badRequest("The limit must be from 1 to " + MAX_HISTORY + ".");
         }
-        return withHead(head -> chronicle.history(head, beforeVersion, limit));
+        return withHead(head -> history.history(head, beforeVersion, limit));
     }
 
     /**
@@ -245,8 +245,8 @@ public final class Table {
         return router;
     }
 
-    Chores chores() {
-        return shared.chores();
+    TableMaintenance maintenance() {
+        return shared.maintenance();
     }
 
     private <T> T atVersion(At at, BiFunction<TableState, TableState, T> work) {

@@ -71,14 +71,14 @@ public final class TableSeeder {
                         null,
                         null,
                         null)));
-        table.chores().checkpoint();
+        table.maintenance().checkpoint();
     }
 
     /** Writes a checkpoint, as a running coordinator would have left it, and hands the table over. */
     public void finish() {
         boolean worked = true;
         while (worked) {
-            worked = ledger.compactDue(Compactor.Lane.SMALL);
+            worked = ledger.compactDue(Compactor.Size.SMALL);
         }
         table.checkpoint(false);
         ledger.close();

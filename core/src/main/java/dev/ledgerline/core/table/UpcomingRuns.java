@@ -10,7 +10,7 @@ import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.upkeep.Compactor.Lane;
+import dev.ledgerline.core.upkeep.Compactor.Size;
 import dev.ledgerline.core.upkeep.Previews;
 import java.time.Duration;
 import java.util.HashMap;
@@ -59,8 +59,8 @@ final class UpcomingRuns {
 
     /** The output of a compaction or checkpoint that the sequencer {@linkplain Previews shows}. It is told once that {@code isReady}. */
     @Nullable
-    RunRef next(Lane lane, TableState state, Predicate<RunId> isReady) {
-        Preview preview = lane == Lane.SMALL ? small : large;
+    RunRef next(Size lane, TableState state, Predicate<RunId> isReady) {
+        Preview preview = lane == Size.SMALL ? small : large;
         RunId last = preview.run == null ? null : preview.run.id();
         boolean isLive = last != null && state.files().holds(last);
         if ((last == null || isLive || isReady.test(last))
@@ -79,18 +79,18 @@ final class UpcomingRuns {
     }
 
     /** Whether even a small run costs a plan a request. It is shown only briefly, so each round of the keeper asks. */
-    private boolean isUrgent(Lane lane) {
-        return lane == Lane.SMALL && storage.runs().isCached();
+    private boolean isUrgent(Size lane) {
+        return lane == Size.SMALL && storage.runs().isCached();
     }
 
     /** This process can tell as well as the sequencer, and so an idle table costs no calls. */
-    private boolean isDue(Lane lane, TableState state) {
+    private boolean isDue(Size lane, TableState state) {
         boolean anySize = isUrgent(lane);
         return (anySize && state.isCheckpointDue())
                 || CompactionPolicy.forFiles(state.files(), id -> true).stream()
                         .mapToLong(inputs ->
                                 inputs.stream().mapToLong(LiveRun::liveRows).sum())
-                        .anyMatch(rows -> (anySize || rows >= Previews.FEWEST_ROWS) && Lane.of(rows) == lane);
+                        .anyMatch(rows -> (anySize || rows >= Previews.FEWEST_ROWS) && Size.of(rows) == lane);
     }
 
     /** The results that have been handed in for the open merges. */

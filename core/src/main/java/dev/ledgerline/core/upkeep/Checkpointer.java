@@ -8,9 +8,9 @@ import dev.ledgerline.core.platform.Trace;
 import dev.ledgerline.core.replay.Relayout;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.replay.Roots;
+import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.sequence.Turns;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Upkeep;
@@ -118,7 +118,7 @@ public final class Checkpointer {
         if (!isDue(table.head().peek())) {
             return false;
         }
-        Turns.await(working, ACTIVITY);
+        LockWaits.await(working, ACTIVITY);
         return stepAndUnlock(this::isDue);
     }
 
@@ -134,7 +134,7 @@ public final class Checkpointer {
                     stepAndUnlock(needed);
                     sinceNanos = platform.nanoTime();
                 } else {
-                    Turns.requirePatience(platform.nanoTime() - sinceNanos, ACTIVITY);
+                    LockWaits.requirePatience(platform.nanoTime() - sinceNanos, ACTIVITY);
                     platform.sleep(POLL);
                 }
             }

@@ -2,7 +2,7 @@ package dev.ledgerline.core.upkeep;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.DatedRun;
-import dev.ledgerline.core.log.Shelf;
+import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.platform.IoClass;
@@ -52,11 +52,11 @@ public final class Compactor {
     /** With this much memory for maintenance, jobs of different kinds run side by side. */
     private static final long SIDE_BY_SIDE_BYTES = 32 << 20;
 
-    public enum Lane {
+    public enum Size {
         SMALL,
         LARGE;
 
-        public static Lane of(long rows) {
+        public static Size of(long rows) {
             return rows > LARGE_ROWS ? LARGE : SMALL;
         }
     }
@@ -64,9 +64,9 @@ public final class Compactor {
     private final TableLog table;
     private final Storage storage;
     private final Planner planner;
-    private final Offers offers;
-    private final Map<Lane, Lock> lanes;
-    private final Map<Lane, Previews> previews;
+    private final WorkerOffers offers;
+    private final Map<Size, Lock> lanes;
+    private final Map<Size, Previews> previews;
     /** Inputs of the merges under way, and runs that cannot be read. */
     private final Set<RunId> unavailable = ConcurrentHashMap.newKeySet();
 
@@ -80,8 +80,8 @@ public final class Compactor {
     }
 
     private record Job(Kind kind, List<RunId> inputs, long rows, Supplier<List<Relayout>> work) {
-        Lane lane() {
-            return Lane.of(rows);
+        Size lane() {
+            return Size.of(rows);
         }
 
         boolean mergesFiles() {
@@ -98,37 +98,37 @@ public final class Compactor {
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
-        this.offers = new Offers(storage);
+        this.offers = new WorkerOffers(storage);
         this.previews =
-                Map.of(Lane.SMALL, new Previews(storage.platform()), Lane.LARGE, new Previews(storage.platform()));
+                Map.of(Size.SMALL, new Previews(storage.platform()), Size.LARGE, new Previews(storage.platform()));
         this.lanes = Map.of(
-                Lane.SMALL,
+                Size.SMALL,
                 storage.platform().newLock(),
-                Lane.LARGE,
+                Size.LARGE,
                 storage.platform().newLock());
     }
 
     /** The large merges that workers can take off this process. */
-    public Offers offers() {
+    public WorkerOffers offers() {
         return offers;
     }
 
-    public Previews previews(Lane lane) {
+    public Previews previews(Size lane) {
         return Objects.requireNonNull(previews.get(lane));
     }
 
     /** Does one job of {@code lane}, and meanwhile those that can run beside it. Returns whether there was any. */
-    public boolean runDue(Lane lane) {
+    public boolean runDue(Size lane) {
         Lock lock = Objects.requireNonNull(lanes.get(lane));
         if (!lock.tryLock()) {
             return false;
         }
         try {
-            if (lane == Lane.SMALL && hasRoomForSeveral()) {
+            if (lane == Size.SMALL && hasRoomForSeveral()) {
                 return SideBySide.run(storage, this::nextSmallJob);
             }
             List<Job> jobs = dueJobs(lane).toList();
-            List<Job> offered = lane == Lane.LARGE && offers.hasWorkers()
+            List<Job> offered = lane == Size.LARGE && offers.hasWorkers()
                     ? jobs.stream()
                             .filter(Job::mergesFiles)
                             .limit(JOBS_OFFERED_AT_ONCE)
@@ -145,14 +145,14 @@ public final class Compactor {
     }
 
     private Map.@Nullable Entry<Kind, Runnable> nextSmallJob(Set<Kind> running) {
-        return dueJobs(Lane.SMALL)
+        return dueJobs(Size.SMALL)
                 .filter(job -> !running.contains(job.kind()))
                 .findFirst()
                 .map(job -> Map.<Kind, Runnable>entry(job.kind(), () -> run(job)))
                 .orElse(null);
     }
 
-    private Stream<Job> dueJobs(Lane lane) {
+    private Stream<Job> dueJobs(Size lane) {
         TableState state = table.head().peek();
         return table.head().leads(state) && state.exists() && !state.upkeep().hasDiverged()
                 ? jobs(state).filter(job -> job.lane() == lane)
@@ -164,7 +164,7 @@ public final class Compactor {
      * version.
      */
     public long rewriteAll(Checkpointer checkpointer) {
-        List<Lock> locks = Stream.of(Lane.values()).map(lanes::get).toList();
+        List<Lock> locks = Stream.of(Size.values()).map(lanes::get).toList();
         locks.forEach(Lock::lock);
         try {
             checkpointer.checkpointNow();
@@ -197,7 +197,7 @@ public final class Compactor {
     }
 
     private void rewriteRecords(TableState start) {
-        for (Shelf shelf : Shelf.values()) {
+        for (RecordKind shelf : RecordKind.values()) {
             List<DatedRun> records = start.layout().shelf(shelf).stream()
                     .filter(run -> !run.ref().isInline())
                     .toList();
@@ -219,7 +219,7 @@ public final class Compactor {
         RunId damaged = null;
         try {
             List<Relayout> done = job.work().get();
-            previews(Lane.SMALL).showDuring(done, () -> Adoption.submit(table, done, state -> true));
+            previews(Size.SMALL).showDuring(done, () -> Adoption.submit(table, done, state -> true));
         } catch (CorruptException e) {
             damaged = RunId.ofObject(e.objectName());
             throw e;
@@ -251,7 +251,7 @@ public final class Compactor {
                     Kind.KEYS,
                     DatedRun.ids(expiredKeys),
                     0,
-                    () -> List.of(Relayout.droppingRecords(Shelf.KEYS, expiredKeys, slot()))));
+                    () -> List.of(Relayout.droppingRecords(RecordKind.KEYS, expiredKeys, slot()))));
         }
         for (List<LiveRun> inputs : CompactionPolicy.forFiles(state.files(), id -> !unavailable.contains(id))) {
             long rows = inputs.stream().mapToLong(LiveRun::liveRows).sum();
@@ -262,12 +262,12 @@ public final class Compactor {
                     rows,
                     () -> List.of(mergeFiles(inputs, priorityOf(rows)))));
         }
-        for (Shelf shelf : Shelf.values()) {
+        for (RecordKind shelf : RecordKind.values()) {
             for (List<DatedRun> inputs :
                     CompactionPolicy.forRecords(shelf, state, nowMillis, id -> !unavailable.contains(id))) {
                 long rows = inputs.stream().mapToLong(run -> run.ref().rows()).sum();
                 jobs.add(new Job(
-                        shelf == Shelf.KEYS ? Kind.KEYS : Kind.REMOVALS,
+                        shelf == RecordKind.KEYS ? Kind.KEYS : Kind.REMOVALS,
                         DatedRun.ids(inputs),
                         rows,
                         () -> List.of(mergeRecords(shelf, inputs, priorityOf(rows)))));
@@ -311,7 +311,7 @@ public final class Compactor {
         List<MaskedRun> like = storage.open(table.head().peek().files());
         for (LiveRun output : merged.outputs()) {
             RunRef run = output.ref();
-            previews(Lane.of(run.rows()))
+            previews(Size.of(run.rows()))
                     .show(
                             run,
                             () -> IoClass.FILL_AHEAD.run(
@@ -320,7 +320,7 @@ public final class Compactor {
         return Relayout.ofFiles(bornSlot, merged);
     }
 
-    private Relayout mergeRecords(Shelf shelf, List<DatedRun> inputs, Cores.Priority priority) {
+    private Relayout mergeRecords(RecordKind shelf, List<DatedRun> inputs, Cores.Priority priority) {
         return IoClass.UPKEEP.call(() -> Relayout.mergingRecords(storage, shelf, inputs, slot(), priority));
     }
 

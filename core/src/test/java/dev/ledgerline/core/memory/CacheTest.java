@@ -81,7 +81,7 @@ class CacheTest {
     @Test
     void eachLookUpOfACostlyValueIsOneHitOrOneMiss() {
         for (int use = 0; use < 5; use++) {
-            getCostly("sheltered", () -> new byte[1000]);
+            getCostly("costly", () -> new byte[1000]);
             getCostly("too large for that", () -> new byte[600_000]);
         }
 

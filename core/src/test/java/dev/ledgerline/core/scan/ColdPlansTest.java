@@ -98,7 +98,7 @@ class ColdPlansTest {
 
     @Test
     void aFullScanThatWaitsForTheStoreLetsTheNextTakeItsTurn() throws Exception {
-        FullScans scans = fixture.planner.workshop.fullScans;
+        FullScans scans = fixture.planner.context.fullScans;
         Future<?> cold = requests.submit(() -> scans.inTurn(() -> store.read("block")));
         waits.acquire();
 

@@ -139,7 +139,7 @@ final class PlannerFixture implements AutoCloseable {
     /** Leaves things as a pile-up of plans with this condition of one term would. */
     void crowdInOn(String sql) {
         FacetStreams streams = Filter.of((Rule.Term) where(sql).rule()).streams();
-        Indexer indexer = planner.workshop.indexer;
+        Indexer indexer = planner.context.indexer;
         files.forEach(run -> indexer.requestAll(streams, Section.of(run.run())));
         var unused = indexer.hurry(streams);
     }

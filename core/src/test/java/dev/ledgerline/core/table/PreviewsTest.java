@@ -7,7 +7,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.scan.Explanation;
 import dev.ledgerline.core.table.Cluster.Node;
-import dev.ledgerline.core.upkeep.Compactor.Lane;
+import dev.ledgerline.core.upkeep.Compactor;
 import dev.ledgerline.core.upkeep.Previews;
 import java.time.Duration;
 import java.util.Map;
@@ -57,7 +57,7 @@ class PreviewsTest {
         warm();
         cluster.clock.onNextSleepOf(SEQUENCER_POLL, () -> {
             cluster.clock.advance(Previews.ASK_EVERY);
-            follower.ledger.warm(RunKeeper.Lane.SMALL);
+            follower.ledger.warm(RunKeeper.Kind.SMALL);
         });
 
         assertThat(compact()).isGreaterThan(Previews.ASK_EVERY.multipliedBy(2));
@@ -113,7 +113,7 @@ class PreviewsTest {
     /** Returns how far the test's clock moved. */
     private Duration compact() {
         long start = cluster.clock.nowMillis();
-        assertThat(sequencer.ledger.compactDue(Lane.SMALL)).isTrue();
+        assertThat(sequencer.ledger.compactDue(Compactor.Size.SMALL)).isTrue();
         return Duration.ofMillis(cluster.clock.nowMillis() - start);
     }
 
@@ -121,7 +121,7 @@ class PreviewsTest {
         cluster.clock.advance(Previews.ASK_EVERY);
         boolean worked = true;
         while (worked) {
-            worked = follower.ledger.warm(RunKeeper.Lane.SMALL);
+            worked = follower.ledger.warm(RunKeeper.Kind.SMALL);
         }
     }
 

@@ -13,7 +13,6 @@ import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.TestResources;
-import dev.ledgerline.core.table.RunKeeper.Lane;
 import java.io.ByteArrayInputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -48,7 +47,7 @@ class RunKeeperTest {
                 Ledger ledger = ledgerOfOneLargeRun(resources)) {
             read.clear();
             assertThat(ledger.status().get(0).coldRows()).isEqualTo(FILES);
-            while (ledger.warm(Lane.SMALL)) {
+            while (ledger.warm(RunKeeper.Kind.SMALL)) {
                 assertThat(read).isNotEmpty();
             }
             assertThat(ledger.status().get(0).coldRows()).isZero();
@@ -68,7 +67,7 @@ class RunKeeperTest {
             assertThat(read).filteredOn(Stretch::isOfFirstPart).isNotEmpty().allMatch(each -> warm.stream()
                     .anyMatch(span -> span.offset() <= each.from && each.to <= span.end()));
             read.clear();
-            assertThat(ledger.warm(Lane.SMALL)).isFalse();
+            assertThat(ledger.warm(RunKeeper.Kind.SMALL)).isFalse();
             assertThat(read).isEmpty();
         }
     }
@@ -79,7 +78,7 @@ class RunKeeperTest {
                 Ledger ledger = ledgerOfOneLargeRun(resources)) {
             read.clear();
 
-            assertThat(ledger.warm(Lane.SMALL)).isFalse();
+            assertThat(ledger.warm(RunKeeper.Kind.SMALL)).isFalse();
             assertThat(read).isEmpty();
         }
     }

@@ -90,7 +90,7 @@ class WorkerCompactionTest {
             assertThat(ledger.lease()).isEmpty();
 
             CompletableFuture<Boolean> round =
-                    CompletableFuture.supplyAsync(() -> ledger.compactDue(Compactor.Lane.LARGE));
+                    CompletableFuture.supplyAsync(() -> ledger.compactDue(Compactor.Size.LARGE));
             List<Lease> leases = new ArrayList<>();
             while (leases.size() < 2 && !round.isDone()) {
                 ledger.lease().ifPresent(leases::add);

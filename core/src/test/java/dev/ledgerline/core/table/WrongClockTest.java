@@ -46,7 +46,7 @@ class WrongClockTest {
 
         cluster.clock.setWrongBy(MONTH);
         node.ledger.clean();
-        node.ledger.compactDue(Compactor.Lane.SMALL);
+        node.ledger.compactDue(Compactor.Size.SMALL);
 
         assertThat(vacuum()).isZero();
         assertThat(node.files(At.version(1))).containsOnlyKeys("file-1");

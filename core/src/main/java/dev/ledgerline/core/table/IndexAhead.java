@@ -12,10 +12,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Indexes large changes before they land, so that plans are as quick just after one as before. */
-final class Indexing {
-    private static final Logger LOG = LoggerFactory.getLogger(Indexing.class);
+final class IndexAhead {
+    private static final Logger LOG = LoggerFactory.getLogger(IndexAhead.class);
 
-    private Indexing() {}
+    private IndexAhead() {}
 
     static void ahead(Storage storage, Planner planner, TableState state, List<RunRef> adds) {
         List<Run> runs = adds.stream()

@@ -4,7 +4,7 @@ import dev.ledgerline.core.log.Entry;
 import org.jspecify.annotations.Nullable;
 
 /** What this process has lately heard from a table's sequencer. Only timing depends on it. Thread-safe. */
-final class Silence {
+final class SequencerHealth {
     private volatile Entry.@Nullable Fence heard;
     private volatile Entry.@Nullable Fence silent;
     private volatile @Nullable FirstTry firstTry;

@@ -14,13 +14,13 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads a table's past commits out of its log. Thread-safe. */
-final class Chronicle {
+final class CommitHistory {
     private static final long COMMITS_AT_ONCE_BYTES = 1 << 20;
     private static final long VIEW_BYTES = 1024;
 
     private final TableLog table;
 
-    Chronicle(TableLog table) {
+    CommitHistory(TableLog table) {
         this.table = table;
     }
 

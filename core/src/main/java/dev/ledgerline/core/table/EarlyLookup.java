@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It decides nothing. Where it has no findings, or meets any trouble, the sequencer does it all. Thread-safe.
  */
-final class Scout {
-    private static final Logger LOG = LoggerFactory.getLogger(Scout.class);
+final class EarlyLookup {
+    private static final Logger LOG = LoggerFactory.getLogger(EarlyLookup.class);
 
     /** What a message between coordinators has room for beside a commit's actions. */
     private static final long MAX_BYTES = 256 << 10;
@@ -34,7 +34,7 @@ final class Scout {
 
     private record AtHand(long slot, List<RunRef> runs) {}
 
-    Scout(TableLog table, Predicate<RunId> isAtHand) {
+    EarlyLookup(TableLog table, Predicate<RunId> isAtHand) {
         this.table = table;
         this.storage = table.storage();
         this.isAtHand = isAtHand;

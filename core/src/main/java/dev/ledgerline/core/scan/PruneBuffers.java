@@ -5,7 +5,7 @@ import dev.ledgerline.core.scan.interval.FacetReader;
 import dev.ledgerline.core.scan.interval.ZoneJudge;
 
 /** The buffers with which one thread prunes. They are lent for a section at a time, so that plans allocate none. */
-final class Tools {
+final class PruneBuffers {
     final ZoneJudge zones = new ZoneJudge();
     final IndexReader index = new IndexReader();
     final int[] rows = new int[FacetReader.MOST_BLOCK_ROWS];

@@ -6,10 +6,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 
 /** Bounded waiting for a lock that is held across calls to the store. */
-public final class Turns {
+public final class LockWaits {
     static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    private Turns() {}
+    private LockWaits() {}
 
     /** Takes the lock, or answers {@code busy} if the turn does not come. */
     public static void await(Lock lock, String activity) {

@@ -19,7 +19,7 @@ import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /** Gets large merges done: by a worker if one takes the offer and keeps its lease, and otherwise here. Thread-safe. */
-public final class Offers {
+public final class WorkerOffers {
     /** Idle workers ask at least once a second. */
     private static final Duration WORKERS_ASK_WITHIN = Duration.ofSeconds(3);
 
@@ -34,7 +34,7 @@ public final class Offers {
 
     private volatile long workersUntilNanos;
 
-    Offers(Storage storage) {
+    WorkerOffers(Storage storage) {
         this.storage = storage;
         this.platform = storage.platform();
         this.mergingHere = platform.newLock();

@@ -10,7 +10,7 @@ import java.util.Set;
  * A set of runs that is cheap to compare with a snapshot's. One snapshot mostly differs from the last by a few runs at
  * its end, so the common start is skipped by reference and only the rest is hashed. Not thread-safe.
  */
-final class Asked {
+final class SearchedRuns {
     private final Set<RunId> earlier = new HashSet<>();
     private List<RunRef> latest = List.of();
 

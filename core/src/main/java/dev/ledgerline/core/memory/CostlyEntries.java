@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps values that are costly to load for as long as they are in use. The rest of the {@link Cache} goes by frequency
  * alone, so when it is full of busy pages, it turns a newcomer away however often that is asked for. Thread-safe.
  */
-final class Shelter {
+final class CostlyEntries {
     private static final Duration IDLE_AFTER = Duration.ofSeconds(5);
 
     /** A stand-in takes as long to load as its value, and little room. */
@@ -20,18 +20,18 @@ final class Shelter {
 
     /** The rest of the cache. */
     interface Neighbour {
-        void shelterHas(long bytes);
+        void costlyEntriesHave(long bytes);
 
         void take(Object key, Object value, long bytes);
     }
 
-    private static final class Guest {
+    private static final class Held {
         final Object value;
         final long bytes;
         final Duration idleAfter;
         volatile long usedNanos;
 
-        Guest(Object value, long bytes, Duration idleAfter, long usedNanos) {
+        Held(Object value, long bytes, Duration idleAfter, long usedNanos) {
             this.value = value;
             this.bytes = bytes;
             this.idleAfter = idleAfter;
@@ -43,14 +43,14 @@ final class Shelter {
         }
     }
 
-    private record Stay(Object key, Guest guest, long idleNanos) {}
+    private record Stay(Object key, Held entry, long idleNanos) {}
 
     private final long capacityBytes;
     private final Platform platform;
     private final Neighbour neighbour;
-    private final Map<Object, Guest> guests = new ConcurrentHashMap<>();
+    private final Map<Object, Held> held = new ConcurrentHashMap<>();
 
-    Shelter(long capacityBytes, Platform platform, Neighbour neighbour) {
+    CostlyEntries(long capacityBytes, Platform platform, Neighbour neighbour) {
         this.capacityBytes = capacityBytes;
         this.platform = platform;
         this.neighbour = neighbour;
@@ -58,12 +58,12 @@ final class Shelter {
 
     @Nullable
     Object use(Object key) {
-        Guest guest = guests.get(key);
-        if (guest == null) {
+        Held entry = held.get(key);
+        if (entry == null) {
             return null;
         }
-        guest.usedNanos = platform.nanoTime();
-        return guest.value;
+        entry.usedNanos = platform.nanoTime();
+        return entry.value;
     }
 
     void add(Object key, Object value, long bytes) {
@@ -73,9 +73,9 @@ final class Shelter {
     /** Adds a value only if it and all that are in use take no more than {@code limitBytes}. */
     synchronized boolean addWithin(long limitBytes, Object key, Object value, long bytes) {
         long now = platform.nanoTime();
-        long inUse = guests.values().stream()
-                .filter(guest -> guest.isInUse(now))
-                .mapToLong(guest -> guest.bytes)
+        long inUse = held.values().stream()
+                .filter(entry -> entry.isInUse(now))
+                .mapToLong(entry -> entry.bytes)
                 .sum();
         boolean fits = inUse + bytes <= limitBytes;
         if (fits) {
@@ -95,34 +95,34 @@ final class Shelter {
             return;
         }
         long now = platform.nanoTime();
-        guests.put(key, new Guest(value, bytes, idleAfter, now));
-        List<Stay> latestFirst = guests.entrySet().stream()
-                .map(guest -> new Stay(guest.getKey(), guest.getValue(), now - guest.getValue().usedNanos))
+        held.put(key, new Held(value, bytes, idleAfter, now));
+        List<Stay> latestFirst = held.entrySet().stream()
+                .map(entry -> new Stay(entry.getKey(), entry.getValue(), now - entry.getValue().usedNanos))
                 .sorted(Comparator.comparingLong(Stay::idleNanos))
                 .toList();
         long kept = 0;
         for (Stay stay : latestFirst) {
-            if (stay.guest.isInUse(now) && kept + stay.guest.bytes <= capacityBytes) {
-                kept += stay.guest.bytes;
+            if (stay.entry.isInUse(now) && kept + stay.entry.bytes <= capacityBytes) {
+                kept += stay.entry.bytes;
             } else {
-                neighbour.take(stay.key, stay.guest.value, stay.guest.bytes);
-                guests.remove(stay.key);
+                neighbour.take(stay.key, stay.entry.value, stay.entry.bytes);
+                held.remove(stay.key);
             }
         }
-        neighbour.shelterHas(kept);
+        neighbour.costlyEntriesHave(kept);
     }
 
     /** The neighbour gets the room back when the next value is added. */
     synchronized void remove(Object key, Object value) {
-        guests.computeIfPresent(key, (same, guest) -> guest.value == value ? null : guest);
+        held.computeIfPresent(key, (same, entry) -> entry.value == value ? null : entry);
     }
 
     synchronized void clear() {
-        guests.clear();
-        neighbour.shelterHas(0);
+        held.clear();
+        neighbour.costlyEntriesHave(0);
     }
 
     long usedBytes() {
-        return guests.values().stream().mapToLong(guest -> guest.bytes).sum();
+        return held.values().stream().mapToLong(entry -> entry.bytes).sum();
     }
 }

@@ -6,7 +6,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Committer;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.merge.MergeDesk;
+import dev.ledgerline.core.merge.MergeTracker;
 import dev.ledgerline.core.platform.Pending;
 import dev.ledgerline.core.scan.Planner;
 import dev.ledgerline.core.sequence.Proposal;
@@ -23,18 +23,18 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a process does for a table during one term as its sequencer. Thread-safe. */
-final class Desk {
+final class Leader {
     private final TableLog table;
-    private final Upkeepers upkeepers;
+    private final BackgroundJobs jobs;
     private final Committer committer;
-    private final MergeDesk merges;
+    private final MergeTracker merges;
     private final Claims claims;
 
-    Desk(TableLog table, Planner planner, Upkeepers upkeepers) {
+    Leader(TableLog table, Planner planner, BackgroundJobs jobs) {
         this.table = table;
-        this.upkeepers = upkeepers;
-        this.committer = new Committer(table, planner, upkeepers.checkpointer());
-        this.merges = new MergeDesk(table, planner, committer);
+        this.jobs = jobs;
+        this.committer = new Committer(table, planner, jobs.checkpointer());
+        this.merges = new MergeTracker(table, planner, committer);
         this.claims = new Claims(table);
     }
 
@@ -83,7 +83,7 @@ final class Desk {
     }
 
     long checkpoint(boolean full) {
-        return full ? upkeepers.fullCheckpoint().run() : checkpointer().checkpointNow();
+        return full ? jobs.fullCheckpoint().run() : checkpointer().checkpointNow();
     }
 
     long term() {
@@ -91,18 +91,18 @@ final class Desk {
     }
 
     Checkpointer checkpointer() {
-        return upkeepers.checkpointer();
+        return jobs.checkpointer();
     }
 
     Compactor compactor() {
-        return upkeepers.compactor();
+        return jobs.compactor();
     }
 
     Cleaner cleaner() {
-        return upkeepers.cleaner();
+        return jobs.cleaner();
     }
 
-    MergeDesk merges() {
+    MergeTracker merges() {
         return merges;
     }
 

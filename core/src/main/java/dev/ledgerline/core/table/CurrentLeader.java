@@ -5,26 +5,26 @@ import dev.ledgerline.core.sequence.TableLog;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the desk of the term that this process leads in, and nothing while it follows. Thread-safe. */
-final class Desks {
+/** Keeps the leader of the term that this process leads in, and nothing while it follows. Thread-safe. */
+final class CurrentLeader {
     private final TableLog table;
-    private final Function<TableLog, Desk> factory;
-    private @Nullable Desk desk;
+    private final Function<TableLog, Leader> factory;
+    private @Nullable Leader leader;
 
-    Desks(TableLog table, Function<TableLog, Desk> factory) {
+    CurrentLeader(TableLog table, Function<TableLog, Leader> factory) {
         this.table = table;
         this.factory = factory;
     }
 
     /** Null unless this process leads. */
-    synchronized @Nullable Desk current() {
+    synchronized @Nullable Leader current() {
         Sequencer sequencer = table.leadership().sequencer();
-        Desk known = desk;
+        Leader known = leader;
         if (sequencer == null || !table.head().peek().isSequencedBy(sequencer.term())) {
-            desk = null;
+            leader = null;
         } else if (known == null || known.term() != sequencer.term()) {
-            desk = factory.apply(table.inTerm(sequencer));
+            leader = factory.apply(table.inTerm(sequencer));
         }
-        return desk;
+        return leader;
     }
 }

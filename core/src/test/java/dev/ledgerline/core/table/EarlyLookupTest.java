@@ -19,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Look-ups on the coordinator that receives a commit. */
-class ScoutTest {
+class EarlyLookupTest {
     private final Cluster cluster = new Cluster(Cluster.DEFINITION);
     private final Cluster.Node sequencer = cluster.start("sequencer");
     private final Cluster.Node follower = cluster.start("follower");

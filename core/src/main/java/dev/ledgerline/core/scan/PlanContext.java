@@ -10,38 +10,38 @@ import java.util.Deque;
 import java.util.concurrent.Semaphore;
 
 /** What all the plans of a process share. Thread-safe. */
-final class Workshop {
+final class PlanContext {
     final Resources resources;
     final Indexes indexes;
     final Indexer indexer;
     final FullScans fullScans;
-    final Seats seats;
+    final PlanPermits permits;
     /**
      * What large plans may hold beyond a chunk each, so that stalled readers leave memory for small plans and indexes.
      */
     final Semaphore readAheadKibibytes;
 
-    private final Deque<Tools> idleTools = new ArrayDeque<>();
+    private final Deque<PruneBuffers> idleTools = new ArrayDeque<>();
 
-    Workshop(Resources resources) {
+    PlanContext(Resources resources) {
         this.resources = resources;
         this.indexes = new Indexes(resources);
         this.indexer = new Indexer(resources, indexes);
         this.readAheadKibibytes = new Semaphore((int) (resources.memory().shareBytes(Use.PLAN) / 3 / 1024));
-        this.seats = new Seats(resources.platform(), resources.cores().count());
+        this.permits = new PlanPermits(resources.platform(), resources.cores().count());
         this.fullScans = new FullScans(resources.platform(), indexer);
     }
 
-    Tools borrowTools() {
-        Tools tools;
+    PruneBuffers borrowTools() {
+        PruneBuffers tools;
         synchronized (idleTools) {
             tools = idleTools.poll();
         }
-        return tools == null ? new Tools() : tools;
+        return tools == null ? new PruneBuffers() : tools;
     }
 
     /** Idle tools are outside the budget, so between them they keep only a small part of the plans' share. */
-    void returnTools(Tools tools) {
+    void returnTools(PruneBuffers tools) {
         int mostIdle = 2 * resources.cores().count();
         if (tools.blocks.retainedBytes() > resources.memory().shareBytes(Use.PLAN) / 8 / mostIdle) {
             tools.blocks = new FacetReader();

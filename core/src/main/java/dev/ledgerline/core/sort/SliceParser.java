@@ -11,7 +11,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one slice of lines at a time, on any core, into rows that wait there until the sort takes them. */
-final class Lane {
+final class SliceParser {
     static final int LEAST_LINES = 16;
 
     /** The JSON parser holds a string as characters, twice over, and again if it is the text of statistics. */
@@ -35,7 +35,7 @@ final class Lane {
     private long digest;
     private @Nullable LedgerlineException refusal;
 
-    Lane(ActionSchema schema, int sliceBytes) {
+    SliceParser(ActionSchema schema, int sliceBytes) {
         this.schema = schema;
 
         this.sliceBytes = sliceBytes;

@@ -38,11 +38,11 @@ import org.slf4j.LoggerFactory;
  * The sequencer's side of merges. All that matters is in the log and the store; what it keeps in memory only saves
  * time, and the next sequencer builds it again. Thread-safe.
  */
-public final class MergeDesk {
+public final class MergeTracker {
     /** A merge that gets no new result and no renewed lease for this long is abandoned. */
     public static final Duration MAX_IDLE = Duration.ofHours(1);
 
-    private static final Logger LOG = LoggerFactory.getLogger(MergeDesk.class);
+    private static final Logger LOG = LoggerFactory.getLogger(MergeTracker.class);
     private static final int MAX_OPEN_MERGES = 64;
     private static final int CHECKS_PART_OF_CACHE = 6;
 
@@ -55,7 +55,7 @@ public final class MergeDesk {
     private final long startNanos;
     private final Map<RunId, Watch> watches = new ConcurrentHashMap<>();
 
-    public MergeDesk(TableLog table, Planner planner, Committer committer) {
+    public MergeTracker(TableLog table, Planner planner, Committer committer) {
         this.table = table;
         this.planner = planner;
         this.committer = committer;

@@ -21,14 +21,14 @@ import org.slf4j.LoggerFactory;
 /**
  * One table's background work, in rounds that never throw. A kind of work that fails rests before it is tried again.
  */
-final class Chores {
-    private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
+final class TableMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(TableMaintenance.class);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
     private static final Duration CHECK_ROOT_EVERY = Duration.ofSeconds(30);
 
     private final Store root;
     private final TableLog table;
-    private final Desks desks;
+    private final CurrentLeader currentLeader;
     private final Router router;
     private final Feed feed;
     private final Recovery recovery;
@@ -38,10 +38,10 @@ final class Chores {
     private final Map<String, Long> notBeforeNanos = new ConcurrentHashMap<>();
     private final AtomicLong failedRounds = new AtomicLong();
 
-    Chores(
+    TableMaintenance(
             Store root,
             TableLog table,
-            Desks desks,
+            CurrentLeader currentLeader,
             Router router,
             Feed feed,
             Recovery recovery,
@@ -49,7 +49,7 @@ final class Chores {
             Peers peers) {
         this.root = root;
         this.table = table;
-        this.desks = desks;
+        this.currentLeader = currentLeader;
         this.router = router;
         this.feed = feed;
         this.recovery = recovery;
@@ -60,16 +60,16 @@ final class Chores {
 
     /** Returns whether there was work. */
     boolean checkpoint() {
-        return ifLeading("checkpoint", desk -> desk.checkpointer().runDue());
+        return ifLeading("checkpoint", leader -> leader.checkpointer().runDue());
     }
 
     /** Returns whether there was work. */
-    boolean compact(Compactor.Lane lane) {
-        return ifLeading("compaction " + lane, desk -> desk.compactor().runDue(lane));
+    boolean compact(Compactor.Size lane) {
+        return ifLeading("compaction " + lane, leader -> leader.compactor().runDue(lane));
     }
 
     /** Returns whether there was work. */
-    boolean warm(RunKeeper.Lane lane) {
+    boolean warm(RunKeeper.Kind lane) {
         return round("warming " + lane, () -> keeper.runDue(lane));
     }
 
@@ -87,8 +87,8 @@ final class Chores {
     }
 
     void tend() {
-        ifLeading("merge upkeep", desk -> {
-            desk.merges().tend(keeper::hasResult);
+        ifLeading("merge upkeep", leader -> {
+            leader.merges().tend(keeper::hasResult);
             return true;
         });
     }
@@ -104,16 +104,16 @@ final class Chores {
     void clean() {
         TableState state = table.head().peek();
         if (state.identity() != null) {
-            ifLeading("cleanup", desk -> {
+            ifLeading("cleanup", leader -> {
                 rest("cleanup", Cleaner.period(state.definition()));
                 return Ballast.forFreeing(root).releasingOnFailure(() -> {
-                    desk.cleaner().run();
+                    leader.cleaner().run();
                     return true;
                 });
             });
-            ifLeading("check of the newest root", desk -> {
+            ifLeading("check of the newest root", leader -> {
                 rest("check of the newest root", CHECK_ROOT_EVERY);
-                desk.checkpointer().replaceLostRoot();
+                leader.checkpointer().replaceLostRoot();
                 return true;
             });
         }
@@ -136,9 +136,9 @@ final class Chores {
                 failedRounds.get());
     }
 
-    private boolean ifLeading(String kind, Predicate<Desk> work) {
-        Desk desk = desks.current();
-        return desk != null && round(kind, () -> work.test(desk));
+    private boolean ifLeading(String kind, Predicate<Leader> work) {
+        Leader leader = currentLeader.current();
+        return leader != null && round(kind, () -> work.test(leader));
     }
 
     private boolean round(String kind, Supplier<Boolean> work) {
