@@ -2,7 +2,7 @@ package dev.ledgerline.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Json;
-import dev.ledgerline.core.scan.Explanation;
+import dev.ledgerline.core.plan.Explanation;
 import java.util.Locale;
 
 /** A coordinator's account of a plan, for people to read. */

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
     /** From the bottom. */
     private static final List<String> LAYERS = List.of(
-            "platform",
+            "runtime",
             "memory",
             "io",
             "store",
@@ -28,17 +28,23 @@ class ArchitectureTest {
             "action",
             "sort",
             "condition",
-            "scan",
+            "interval",
+            "index",
+            "plan",
             "envelope",
             "snapshot",
             "log",
             "state",
             "replay",
             "sequence",
-            "upkeep",
+            "checkpoint",
+            "compaction",
+            "cleanup",
             "commit",
             "merge",
             "vacuum",
+            "cluster",
+            "prefetch",
             "table");
 
     private static final JavaClasses CORE = new ClassFileImporter()
@@ -93,7 +99,7 @@ class ArchitectureTest {
     void timeAndRandomnessComeFromThePlatform() {
         noClasses()
                 .that()
-                .resideOutsideOfPackage(layer("platform"))
+                .resideOutsideOfPackage(layer("runtime"))
                 .should()
                 .callMethod(System.class, "currentTimeMillis")
                 .orShould()

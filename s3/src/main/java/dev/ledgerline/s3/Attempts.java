@@ -1,10 +1,10 @@
 package dev.ledgerline.s3;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.platform.IoClass;
-import dev.ledgerline.core.platform.Phase;
-import dev.ledgerline.core.platform.Platform;
-import dev.ledgerline.core.platform.Trace;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Phase;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.store.StoreException;
 import java.io.UncheckedIOException;
 import java.net.SocketException;

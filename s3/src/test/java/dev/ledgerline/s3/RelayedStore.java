@@ -1,7 +1,7 @@
 package dev.ledgerline.s3;
 
-import dev.ledgerline.core.platform.Cores;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.BlockCache;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;

@@ -1,6 +1,6 @@
 package dev.ledgerline.server;
 
-import dev.ledgerline.core.platform.Daemons;
+import dev.ledgerline.core.runtime.Daemons;
 import java.time.Duration;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;

@@ -2,14 +2,14 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.platform.Cores.Priority;
-import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.runtime.Cores.Priority;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;

@@ -1,7 +1,7 @@
 package dev.ledgerline.bench.history;
 
 import dev.ledgerline.bench.Lines;
-import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.runtime.Phase;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -3,7 +3,7 @@ package dev.ledgerline.bench.load;
 import dev.ledgerline.api.ServerTiming;
 import dev.ledgerline.bench.history.Breakdown;
 import dev.ledgerline.client.ClientBuilder;
-import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.runtime.Phase;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;

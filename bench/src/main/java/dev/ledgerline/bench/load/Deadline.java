@@ -1,6 +1,6 @@
 package dev.ledgerline.bench.load;
 
-import dev.ledgerline.core.platform.Daemons;
+import dev.ledgerline.core.runtime.Daemons;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.commit;
 
-import dev.ledgerline.core.platform.Phase;
-import dev.ledgerline.core.platform.Platform;
-import dev.ledgerline.core.platform.Trace;
+import dev.ledgerline.core.runtime.Phase;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.Trace;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -2,7 +2,6 @@ package dev.ledgerline.core.commit;
 
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Reservation;
-import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
@@ -10,6 +9,7 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Rows;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.io;
 
-import dev.ledgerline.core.platform.IoClass;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Platform;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Semaphore;

@@ -1,6 +1,6 @@
 package dev.ledgerline.core.io;
 
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 
 /**
  * How many calls may be sent twice: a share of those that the store has answered, and a few each second in which it

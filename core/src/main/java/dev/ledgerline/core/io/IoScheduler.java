@@ -2,11 +2,11 @@ package dev.ledgerline.core.io;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.platform.IoClass;
-import dev.ledgerline.core.platform.Phase;
-import dev.ledgerline.core.platform.Platform;
-import dev.ledgerline.core.platform.StoreWaits;
-import dev.ledgerline.core.platform.Trace;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Phase;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.StoreWaits;
+import dev.ledgerline.core.runtime.Trace;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.platform.IoClass;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.RecentObjects;

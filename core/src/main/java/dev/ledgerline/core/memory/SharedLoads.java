@@ -1,9 +1,9 @@
 package dev.ledgerline.core.memory;
 
-import dev.ledgerline.core.platform.Phase;
-import dev.ledgerline.core.platform.Platform;
-import dev.ledgerline.core.platform.StoreWaits;
-import dev.ledgerline.core.platform.Trace;
+import dev.ledgerline.core.runtime.Phase;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.StoreWaits;
+import dev.ledgerline.core.runtime.Trace;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;

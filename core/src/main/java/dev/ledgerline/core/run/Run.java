@@ -1,6 +1,6 @@
 package dev.ledgerline.core.run;
 
-import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.runtime.Cores;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;

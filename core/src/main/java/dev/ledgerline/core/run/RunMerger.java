@@ -2,8 +2,8 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
-import dev.ledgerline.core.platform.Cores;
-import dev.ledgerline.core.platform.Cores.Priority;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Cores.Priority;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Spill;
 import java.util.ArrayList;

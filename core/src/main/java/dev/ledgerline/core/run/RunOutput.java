@@ -1,7 +1,7 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import java.util.Map;
 import java.util.Objects;

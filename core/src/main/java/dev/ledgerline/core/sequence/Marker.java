@@ -3,7 +3,7 @@ package dev.ledgerline.core.sequence;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,6 @@ package dev.ledgerline.core.snapshot;
 
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Reservation;
-import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
 import dev.ledgerline.core.run.KeyMerge;
@@ -10,6 +9,7 @@ import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Cores;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

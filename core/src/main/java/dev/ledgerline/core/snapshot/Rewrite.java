@@ -1,8 +1,8 @@
 package dev.ledgerline.core.snapshot;
 
-import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Cores;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,6 @@
 package dev.ledgerline.core.snapshot;
 
 import dev.ledgerline.core.memory.MemoryBudget;
-import dev.ledgerline.core.platform.Cores;
-import dev.ledgerline.core.platform.Platform;
 import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
@@ -10,6 +8,8 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.BlockCache;
 import dev.ledgerline.core.store.RecentObjects;
 import dev.ledgerline.core.store.Resources;

@@ -5,7 +5,7 @@ import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.memory.Sizes;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -2,9 +2,9 @@ package dev.ledgerline.core.store;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.ledgerline.core.platform.IoClass;
-import dev.ledgerline.core.platform.Platform;
-import dev.ledgerline.core.platform.WaitingThreads;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.WaitingThreads;
 import java.util.List;
 import java.util.function.IntConsumer;
 

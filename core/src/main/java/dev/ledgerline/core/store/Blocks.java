@@ -1,9 +1,9 @@
 package dev.ledgerline.core.store;
 
-import dev.ledgerline.core.platform.IoClass;
-import dev.ledgerline.core.platform.Phase;
-import dev.ledgerline.core.platform.StoreWaits;
-import dev.ledgerline.core.platform.Trace;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Phase;
+import dev.ledgerline.core.runtime.StoreWaits;
+import dev.ledgerline.core.runtime.Trace;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.ledgerline.core.store;
 
-import dev.ledgerline.core.platform.WaitingThreads;
+import dev.ledgerline.core.runtime.WaitingThreads;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.memory.MemoryBudget;
-import dev.ledgerline.core.platform.Cores;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Platform;
 import java.nio.file.Path;
 
 /** What one process has, for all its tables together. */

@@ -3,7 +3,7 @@ package dev.ledgerline.core.store;
 import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.io.IoScheduler.Kind;
 import dev.ledgerline.core.io.NoAnswerException;
-import dev.ledgerline.core.platform.IoClass;
+import dev.ledgerline.core.runtime.IoClass;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

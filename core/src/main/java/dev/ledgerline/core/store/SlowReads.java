@@ -1,7 +1,7 @@
 package dev.ledgerline.core.store;
 
-import dev.ledgerline.core.platform.Platform;
-import dev.ledgerline.core.platform.WaitingThreads;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.WaitingThreads;
 import java.util.function.IntConsumer;
 
 /**

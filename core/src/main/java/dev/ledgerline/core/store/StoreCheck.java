@@ -1,7 +1,7 @@
 package dev.ledgerline.core.store;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.store;
 
-import dev.ledgerline.core.platform.Phase;
-import dev.ledgerline.core.platform.Trace;
+import dev.ledgerline.core.runtime.Phase;
+import dev.ledgerline.core.runtime.Trace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,9 +1,11 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.cluster.Request;
+import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.log.Claim;
-import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import java.util.ArrayList;

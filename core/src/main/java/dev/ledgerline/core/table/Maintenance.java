@@ -1,11 +1,12 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.platform.Daemons;
-import dev.ledgerline.core.platform.IoClass;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.compaction.Compactor.Size;
+import dev.ledgerline.core.prefetch.RunKeeper;
+import dev.ledgerline.core.runtime.Daemons;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.upkeep.Compactor.Size;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.scan.KeyRange;
+import dev.ledgerline.core.plan.KeyRange;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,17 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.VerifyReport;
-import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.cluster.BackgroundJobs;
+import dev.ledgerline.core.cluster.CompactionLeases;
+import dev.ledgerline.core.cluster.CurrentLeader;
+import dev.ledgerline.core.cluster.Leader;
+import dev.ledgerline.core.cluster.LeaseGate;
+import dev.ledgerline.core.cluster.Peers;
+import dev.ledgerline.core.cluster.Recovery;
+import dev.ledgerline.core.cluster.Router;
+import dev.ledgerline.core.cluster.SharedJob;
+import dev.ledgerline.core.plan.Planner;
+import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.Identity;

@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Loan;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.LocalDisk;
 import dev.ledgerline.core.store.Resources;
 import java.time.Duration;

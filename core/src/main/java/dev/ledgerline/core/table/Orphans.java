@@ -1,5 +1,7 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.cluster.Request;
+import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;

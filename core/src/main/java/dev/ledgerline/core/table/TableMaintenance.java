@@ -1,14 +1,21 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.cleanup.Cleaner;
+import dev.ledgerline.core.cluster.CurrentLeader;
+import dev.ledgerline.core.cluster.Leader;
+import dev.ledgerline.core.cluster.Peers;
+import dev.ledgerline.core.cluster.Recovery;
+import dev.ledgerline.core.cluster.Router;
+import dev.ledgerline.core.cluster.SequencerWatch;
+import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.upkeep.Cleaner;
-import dev.ledgerline.core.upkeep.Compactor;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

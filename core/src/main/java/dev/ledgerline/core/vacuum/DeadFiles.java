@@ -1,12 +1,12 @@
 package dev.ledgerline.core.vacuum;
 
 import dev.ledgerline.core.log.DatedRun;
-import dev.ledgerline.core.platform.Cores;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;

@@ -3,7 +3,7 @@ package dev.ledgerline.core.vacuum;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

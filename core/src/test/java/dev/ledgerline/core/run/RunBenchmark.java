@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.platform.Cores.Priority;
+import dev.ledgerline.core.runtime.Cores.Priority;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Stores;
 import java.lang.management.ManagementFactory;

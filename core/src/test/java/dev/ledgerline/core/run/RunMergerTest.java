@@ -12,7 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.platform.Cores.Priority;
+import dev.ledgerline.core.runtime.Cores.Priority;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.TestResources;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static dev.ledgerline.core.run.RunFixture.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.LocalDisk;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep.Kind;

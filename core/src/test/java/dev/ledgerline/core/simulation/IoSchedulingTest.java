@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.io.IoScheduler.Kind;
-import dev.ledgerline.core.platform.IoClass;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;

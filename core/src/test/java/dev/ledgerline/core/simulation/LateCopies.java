@@ -7,7 +7,7 @@ import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
-import dev.ledgerline.core.scan.KeyRange;
+import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.simulation.Generations.Generation;
 import dev.ledgerline.core.simulation.Generations.Kind;
 import dev.ledgerline.core.simulation.Generations.Request;

@@ -1,6 +1,6 @@
 package dev.ledgerline.core.simulation;
 
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.Resources;
 import java.time.Duration;

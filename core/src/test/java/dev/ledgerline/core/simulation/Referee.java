@@ -4,7 +4,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.condition.Condition;
-import dev.ledgerline.core.scan.KeyRange;
+import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Ledger;

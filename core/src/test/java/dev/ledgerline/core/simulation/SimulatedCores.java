@@ -1,8 +1,9 @@
 package dev.ledgerline.core.simulation;
 
-import dev.ledgerline.core.platform.Cores;
-import dev.ledgerline.core.platform.IoClass;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Cores.Priority;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

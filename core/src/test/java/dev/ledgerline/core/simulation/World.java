@@ -1,7 +1,7 @@
 package dev.ledgerline.core.simulation;
 
-import dev.ledgerline.core.platform.Cores;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.LocalDisk;
 import dev.ledgerline.core.store.Resources;

@@ -3,7 +3,7 @@ package dev.ledgerline.core.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreException;

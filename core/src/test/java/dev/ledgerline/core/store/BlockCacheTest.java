@@ -4,8 +4,8 @@ import static dev.ledgerline.core.store.Blocks.BLOCK_BYTES;
 import static dev.ledgerline.core.store.StoreContract.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.core.platform.IoClass;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Platform;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.runtime.Cores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

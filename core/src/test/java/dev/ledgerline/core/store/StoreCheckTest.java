@@ -3,7 +3,7 @@ package dev.ledgerline.core.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.store;
 
-import dev.ledgerline.core.platform.Cores;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Platform;
 import java.util.List;
 
 /** Resources on a temporary directory. Closing them fails the test if memory or spill space is still held. */

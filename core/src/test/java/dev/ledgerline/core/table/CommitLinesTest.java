@@ -9,7 +9,7 @@ import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.core.condition.Condition;
-import dev.ledgerline.core.scan.KeyRange;
+import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.charset.StandardCharsets;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.platform.Cores;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;

@@ -11,6 +11,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.SimulatedCrash;

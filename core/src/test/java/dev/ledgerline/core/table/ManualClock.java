@@ -1,6 +1,6 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Random;

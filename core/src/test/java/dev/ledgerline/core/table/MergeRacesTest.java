@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.core.checkpoint.Previews;
+import dev.ledgerline.core.cluster.PeerUnreachableException;
+import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.condition.Condition;
-import dev.ledgerline.core.scan.Explanation;
+import dev.ledgerline.core.plan.Explanation;
+import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.table.Cluster.Node;
-import dev.ledgerline.core.upkeep.Compactor;
-import dev.ledgerline.core.upkeep.Previews;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.At;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.scan.KeyRange;
+import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.HashMap;
 import java.util.HexFormat;

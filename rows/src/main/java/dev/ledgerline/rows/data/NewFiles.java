@@ -3,7 +3,7 @@ package dev.ledgerline.rows.data;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.transport.Refusal;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import java.util.List;
 

@@ -14,7 +14,7 @@ import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.MergeClient;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
-import dev.ledgerline.core.platform.Platform;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.rows.data.TableFolder;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.ledgerline.server.http;
 
-import dev.ledgerline.core.platform.Trace;
+import dev.ledgerline.core.runtime.Trace;
 import org.jspecify.annotations.Nullable;
 
 /** Is told how requests end. Called from any thread, and must not block. */

@@ -2,7 +2,7 @@ package dev.ledgerline.server.http;
 
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.server.admission.BufferBudget;
 import java.time.Duration;
 import java.util.Arrays;

@@ -2,9 +2,9 @@ package dev.ledgerline.server.http;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.NoRoomException;
-import dev.ledgerline.core.platform.Pending;
-import dev.ledgerline.core.platform.Phase;
-import dev.ledgerline.core.scan.IndexPending;
+import dev.ledgerline.core.plan.IndexPending;
+import dev.ledgerline.core.runtime.Pending;
+import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.server.admission.BufferBudget;
 import dev.ledgerline.server.admission.Lane;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package dev.ledgerline.server.iceberg;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.scan.KeyRange;
+import dev.ledgerline.core.plan.KeyRange;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.BitSet;

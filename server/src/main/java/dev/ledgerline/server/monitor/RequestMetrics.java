@@ -1,8 +1,8 @@
 package dev.ledgerline.server.monitor;
 
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.core.platform.Phase;
-import dev.ledgerline.core.platform.Trace;
+import dev.ledgerline.core.runtime.Phase;
+import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.server.http.Observer;
 import dev.ledgerline.server.http.Problem;
 import io.prometheus.metrics.core.metrics.Counter;

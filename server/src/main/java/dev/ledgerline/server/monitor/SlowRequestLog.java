@@ -1,6 +1,6 @@
 package dev.ledgerline.server.monitor;
 
-import dev.ledgerline.core.platform.Phase;
+import dev.ledgerline.core.runtime.Phase;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;

@@ -1,9 +1,9 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.scan.KeyRange;
-import dev.ledgerline.core.scan.PlanFormat;
-import dev.ledgerline.core.scan.Planner;
+import dev.ledgerline.core.plan.KeyRange;
+import dev.ledgerline.core.plan.PlanFormat;
+import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.server.http.Exchange;

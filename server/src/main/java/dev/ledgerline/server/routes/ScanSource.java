@@ -1,8 +1,8 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.core.condition.Condition;
-import dev.ledgerline.core.scan.HeldCondition;
-import dev.ledgerline.core.scan.Scan;
+import dev.ledgerline.core.plan.HeldCondition;
+import dev.ledgerline.core.plan.Scan;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Listing;

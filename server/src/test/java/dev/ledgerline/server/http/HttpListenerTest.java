@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sequencing;
-import dev.ledgerline.core.scan.IndexPending;
+import dev.ledgerline.core.plan.IndexPending;
 import dev.ledgerline.server.Reply;
 import dev.ledgerline.server.Served;
 import dev.ledgerline.server.Wire;

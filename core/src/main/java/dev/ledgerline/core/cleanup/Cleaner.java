@@ -1,0 +1,176 @@
+package dev.ledgerline.core.cleanup;
+
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.checkpoint.Checkpointer;
+import dev.ledgerline.core.log.Cleanup;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sequence.Witnesses;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.state.Upkeep;
+import dev.ledgerline.core.store.CorruptException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes what no retained version needs, under {@code _ledgerline/} only. One thread at a time.
+ *
+ * <p>Clocks only choose what to give up. What makes deleting safe is the order: announce in the log, which stops the
+ * sequencer from accepting anything that relies on it; raise the floor, which tells followers not to trust an absent
+ * slot below it; only then delete. A cleaner that is paused for any time deletes nothing that has not been given up.
+ */
+public final class Cleaner {
+    private static final Logger LOG = LoggerFactory.getLogger(Cleaner.class);
+    /** A job that takes longer than this has to start again. */
+    private static final Duration LONGEST_JOB = Duration.ofHours(1);
+
+    private static final int THINNING = 10;
+    private static final int LATER_ROOTS = 2;
+
+    private final TableLog table;
+    private final Checkpointer checkpointer;
+    private long horizonSlot;
+    private long sampledSlot;
+    private long sampledNanos;
+    private long sweptSlot;
+
+    public Cleaner(TableLog table, Checkpointer checkpointer) {
+        this.table = table;
+        this.checkpointer = checkpointer;
+    }
+
+    /** How often {@link #run} is worth calling. */
+    public static Duration period(TableDefinition table) {
+        return Duration.ofMillis(Math.max(1000, Math.min(table.retention().toMillis() / 8, 600_000)));
+    }
+
+    public void run() {
+        TableState state = table.head().current();
+        if (!table.head().leads(state)
+                || state.identity() == null
+                || state.upkeep().hasDiverged()) {
+            return;
+        }
+        sampleHorizon(state);
+        Witnesses.keepOnly(table.storage(), Objects.requireNonNull(state.sequencer()));
+        Cleanup before = state.upkeep().cleanup();
+        Optional<RootName> floor = state.exists() ? expiredRoot(state) : rootOfDroppedTable(state);
+        Cleanup wanted = new Cleanup(
+                horizonSlot,
+                floor.map(RootName::slot).orElse(before.floorSlot()),
+                floor.map(RootName::version).orElse(before.floorVersion()),
+                before.thinnedVersion());
+        if (wanted.floorSlot() > before.floorSlot()) {
+            // Its writer may have crashed before the root was synced.
+            floor.ifPresent(table.roots()::makeDurable);
+            table.sequencer().submit(draft -> announce(draft, state, wanted));
+        }
+        Cleanup after = table.head().current().upkeep().cleanup();
+        if (after.floorSlot() > sweptSlot) {
+            IoClass.UPKEEP.run(new Sweep(table, after.floorSlot())::run);
+            sweptSlot = after.floorSlot();
+            LOG.debug("Cleaned {} up to version {}", table.name(), after.floorVersion());
+        }
+    }
+
+    private void sampleHorizon(TableState state) {
+        long nowNanos = table.storage().platform().nanoTime();
+        if (sampledSlot == 0 || nowNanos - sampledNanos >= LONGEST_JOB.toNanos()) {
+            horizonSlot = sampledSlot;
+            sampledSlot = state.slot();
+            sampledNanos = nowNanos;
+        }
+    }
+
+    /** Gives up {@code wanted}, unless something that happened since {@code seen} needs it. */
+    private static List<Entry> announce(TableState draft, TableState seen, Cleanup wanted) {
+        Upkeep upkeep = draft.upkeep();
+        if (upkeep.hasDiverged()
+                || draft.createdSlot() != seen.createdSlot()
+                || !upkeep.cleanup().equals(seen.upkeep().cleanup())
+                || upkeep.repairedSlot() != seen.upkeep().repairedSlot()
+                || (draft.exists()
+                        && !draft.definition()
+                                .retention()
+                                .equals(seen.definition().retention()))
+                || draft.merges().stream().anyMatch(merge -> merge.readVersion() <= wanted.floorVersion())) {
+            return List.of();
+        }
+        long horizon = draft.merges().stream()
+                .mapToLong(merge -> merge.id().bornSlot())
+                .reduce(wanted.horizonSlot(), Math::min);
+        return List.of(new Entry.CleanupAnnounced(new Cleanup(
+                Math.max(horizon, upkeep.cleanup().horizonSlot()),
+                wanted.floorSlot(),
+                wanted.floorVersion(),
+                wanted.thinnedVersion())));
+    }
+
+    /** The newest good root from which every version that is still needed can be replayed. */
+    private Optional<RootName> expiredRoot(TableState state) {
+        long needed = state.merges().stream()
+                .mapToLong(Entry.MergeOpened::readVersion)
+                .reduce(table.versions().oldestRetained(state), Math::min);
+        // A repair may name objects that roots before it had let go of.
+        long earliestSlot = Math.max(state.firstSlot() + 1, state.upkeep().repairedSlot());
+        Optional<RootName> spared = table.roots()
+                .newestFirst()
+                .filter(this::isReadable)
+                .skip(LATER_ROOTS - 1)
+                .findFirst();
+        if (needed == 0 || spared.isEmpty()) {
+            return Optional.empty();
+        }
+        return table.roots()
+                .atOrBefore(state.createdSlot(), needed - 1)
+                .takeWhile(root -> root.slot() >= earliestSlot)
+                .filter(root -> root.slot() < spared.get().slot() && !mayBeThinned(root, state) && isReadable(root))
+                .filter(root -> !mayBeAtVoidSlot(root, state))
+                .findFirst();
+    }
+
+    /** Searches of the log start at the floor, and would not see the fence below it that makes it void. */
+    private boolean mayBeAtVoidSlot(RootName root, TableState state) {
+        try {
+            return table.log().isVoid(table.log().require(root.slot()), state.firstSlot());
+        } catch (CorruptException e) {
+            return true;
+        }
+    }
+
+    private Optional<RootName> rootOfDroppedTable(TableState state) {
+        Optional<RootName> newest = table.roots()
+                .newestFirst()
+                .findFirst()
+                .filter(root -> root.createdSlot() == state.createdSlot()
+                        && isReadable(root)
+                        && !table.roots().read(root).exists());
+        if (newest.isEmpty()) {
+            checkpointer.checkpointNow();
+        }
+        return newest.filter(root -> root.slot() >= state.upkeep().repairedSlot());
+    }
+
+    private boolean isReadable(RootName root) {
+        try {
+            table.roots().readStored(root);
+            return true;
+        } catch (CorruptException e) {
+            return false;
+        }
+    }
+
+    /** Release 0.1 deleted nine in ten of the older roots, and one of its cleaners may still be at it. */
+    private static boolean mayBeThinned(RootName root, TableState state) {
+        long interval = state.definition().checkpointInterval();
+        return root.version() < state.upkeep().cleanup().thinnedVersion()
+                && root.version() % interval == 0
+                && root.version() % (interval * THINNING) != 0;
+    }
+}

@@ -1,0 +1,140 @@
+package dev.ledgerline.core.cleanup;
+
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.replay.Listing;
+import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.sequence.SingleUse;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Deletes what lies below an announced floor. It can be cut short at any point and run again, by anyone. */
+final class Sweep {
+    private static final int SLOTS_AT_ONCE = 8192;
+    private static final int DELETES_AT_ONCE = 1000;
+
+    private final TableLog table;
+    private final Store store;
+    private final long floorSlot;
+
+    Sweep(TableLog table, long floorSlot) {
+        this.table = table;
+        this.store = table.storage().store();
+        this.floorSlot = floorSlot;
+    }
+
+    void run() {
+        List<RootName> atOrBelow = table.roots()
+                .newestFirst()
+                .filter(root -> root.slot() <= floorSlot)
+                .toList();
+        if (atOrBelow.isEmpty() || atOrBelow.get(0).slot() != floorSlot) {
+            // A later cleanup has passed this floor.
+            return;
+        }
+        TableState root = table.roots().read(atOrBelow.get(0));
+        table.log().raiseFloor(floorSlot);
+        table.roots().delete(atOrBelow.subList(1, atOrBelow.size()));
+        long first = 0;
+        do {
+            List<Long> numbers = table.log().list(first, SLOTS_AT_ONCE).stream()
+                    .filter(slot -> slot < floorSlot)
+                    .toList();
+            sweep(numbers, root);
+            first = numbers.size() < SLOTS_AT_ONCE ? floorSlot : numbers.get(numbers.size() - 1) + 1;
+        } while (first < floorSlot);
+    }
+
+    /** Objects go before the slots that released them, or a crash would forget them. */
+    private void sweep(List<Long> numbers, TableState root) {
+        Set<RunId> released = ConcurrentHashMap.newKeySet();
+        Queue<String> slots = new ConcurrentLinkedQueue<>();
+        table.storage().resources().cores().forEachBlocking(numbers.size(), i -> {
+            String name = Log.nameOf(numbers.get(i));
+            Slot slot = readIfSound(name);
+            if (slot != null && !slot.isFence()) {
+                List<RunId> runs = slot.entries().stream()
+                        .flatMap(entry -> releasedBy(entry).stream())
+                        .toList();
+                if (!runs.isEmpty() && !mayBeVoid(slot)) {
+                    released.addAll(runs);
+                }
+                slots.add(name);
+            }
+        });
+        deleteObjects(root, released);
+        store.delete(List.copyOf(slots));
+    }
+
+    /** Damage, or a late fence in a freed slot, can make a true slot seem void. Its runs then wait for the horizon. */
+    private boolean mayBeVoid(Slot slot) {
+        try {
+            return table.log().isVoid(slot, 0);
+        } catch (CorruptException e) {
+            return true;
+        }
+    }
+
+    /** A damaged slot may be a fence, so it stays. */
+    private @Nullable Slot readIfSound(String name) {
+        try {
+            return Envelope.SLOT.read(store, name, Slot.class);
+        } catch (CorruptException e) {
+            return null;
+        }
+    }
+
+    private static List<RunId> releasedBy(Entry entry) {
+        if (entry instanceof Entry.FilesRewritten rewritten) {
+            return rewritten.released();
+        } else if (entry instanceof Entry.RecordsRewritten rewritten) {
+            return rewritten.inputs();
+        } else if (entry instanceof Entry.Claimed claimed) {
+            return claimed.consumed();
+        }
+        return List.of();
+    }
+
+    /**
+     * An object that the floor's root does not name is garbage if the log released it earlier, or if it is too old to
+     * have entered the log after that root.
+     */
+    private void deleteObjects(TableState root, Set<RunId> released) {
+        Set<RunId> named = root.layout().named().collect(Collectors.toSet());
+        long horizon = root.exists()
+                ? Math.max(root.createdSlot(), root.upkeep().cleanup().horizonSlot())
+                : root.slot();
+        List<String> garbage = new ArrayList<>();
+        for (Iterator<String> names = Listing.of(store, RunId.FOLDER).iterator(); names.hasNext(); ) {
+            String name = names.next();
+            RunId id = RunId.ofObject(name);
+            if (id != null && id.bornSlot() >= floorSlot) {
+                break;
+            }
+            if (id != null
+                    && !named.contains(id)
+                    && (id.bornSlot() < horizon || (released.contains(id) && !SingleUse.isMark(name)))) {
+                garbage.add(name);
+            }
+            if (garbage.size() == DELETES_AT_ONCE) {
+                store.delete(List.copyOf(garbage));
+                garbage.clear();
+            }
+        }
+        store.delete(garbage);
+    }
+}

@@ -1,0 +1,112 @@
+package dev.ledgerline.core.cluster;
+
+import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.checkpoint.Checkpointer;
+import dev.ledgerline.core.cleanup.Cleaner;
+import dev.ledgerline.core.commit.CommitRequest;
+import dev.ledgerline.core.commit.Committer;
+import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.merge.MergeTracker;
+import dev.ledgerline.core.plan.Planner;
+import dev.ledgerline.core.runtime.Pending;
+import dev.ledgerline.core.sequence.Proposal;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.Findings;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.vacuum.Claims;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that a process does for a table during one term as its sequencer. Thread-safe. */
+public final class Leader {
+    private final TableLog table;
+    private final BackgroundJobs jobs;
+    private final Committer committer;
+    private final MergeTracker merges;
+    private final Claims claims;
+
+    public Leader(TableLog table, Planner planner, BackgroundJobs jobs) {
+        this.table = table;
+        this.jobs = jobs;
+        this.committer = new Committer(table, planner, jobs.checkpointer());
+        this.merges = new MergeTracker(table, planner, committer);
+        this.claims = new Claims(table);
+    }
+
+    /** Returns the id of the table that {@code key} has created, now or before. */
+    String create(String key, String id, TableDefinition definition) {
+        return once(key, id, draft -> {
+            if (draft.exists()) {
+                throw exists(table.name(), draft);
+            }
+            return List.of(new Entry.Created(id, definition, table.nowMillis(), key));
+        });
+    }
+
+    public static LedgerlineException exists(String name, TableState state) {
+        return LedgerlineException.conflict("The table " + name + " exists already.", state.version());
+    }
+
+    /** Returns the id of the table that {@code key} has dropped, now or before. */
+    String drop(String key, String id) {
+        return once(key, id, draft -> {
+            table.requireSame(draft, id);
+            return List.of(new Entry.Dropped(key));
+        });
+    }
+
+    private String once(String key, String id, Proposal write) {
+        AtomicReference<@Nullable String> earlier = new AtomicReference<>();
+        table.sequencer().submit(new Proposal() {
+            @Override
+            public List<Entry> decide(TableState draft) {
+                earlier.set(draft.tableOfKey(key));
+                return earlier.get() == null ? write.decide(draft) : List.of();
+            }
+
+            /** Behind a lost drop, a create would leave a void slot of version 0, which misleads a search of the log. */
+            @Override
+            public boolean opensSlot() {
+                return true;
+            }
+        });
+        return Objects.requireNonNullElse(earlier.get(), id);
+    }
+
+    Pending<CommitResult> commit(CommitRequest request, @Nullable Findings findings) {
+        return committer.begin(request, null, findings);
+    }
+
+    long checkpoint(boolean full) {
+        return full ? jobs.fullCheckpoint().run() : checkpointer().checkpointNow();
+    }
+
+    long term() {
+        return table.sequencer().term();
+    }
+
+    public Checkpointer checkpointer() {
+        return jobs.checkpointer();
+    }
+
+    public Compactor compactor() {
+        return jobs.compactor();
+    }
+
+    public Cleaner cleaner() {
+        return jobs.cleaner();
+    }
+
+    public MergeTracker merges() {
+        return merges;
+    }
+
+    Claims claims() {
+        return claims;
+    }
+}

@@ -1,0 +1,50 @@
+package dev.ledgerline.core.cluster;
+
+import dev.ledgerline.core.runtime.Pending;
+import dev.ledgerline.core.sequence.Feed;
+import java.time.Duration;
+
+/** How a coordinator reaches the others. Only speed depends on it: the store decides everything. */
+public interface Peers {
+    /** For a process that nobody can call, and that calls nobody. It takes a table over whenever it writes. */
+    Peers NONE = new Peers() {
+        @Override
+        public String self() {
+            return "";
+        }
+
+        @Override
+        public Pending<byte[]> call(String address, String table, byte[] request) {
+            throw new PeerUnreachableException(address + " cannot be called from an embedded ledger");
+        }
+
+        @Override
+        public boolean isAlive(String address) {
+            return false;
+        }
+    };
+
+    /** The address at which the others reach this process, or the empty string. */
+    String self();
+
+    /**
+     * Has the peer run {@link Ledger#receive}. Finishing waits for as long as it shows signs of life.
+     *
+     * @throws PeerUnreachableException if it refuses the connection or falls silent
+     *
+     */
+    Pending<byte[]> call(String address, String table, byte[] request);
+
+    /** Has the peer run {@link Ledger#slotsAfter}. Returns no bytes if it fails to, or takes longer than allowed. */
+    default byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
+        return new byte[0];
+    }
+
+    /** Whether the peer answers, and says that it {@link Ledger#canSequence}. */
+    boolean isAlive(String address);
+
+    /** The same for a new question, which waits only a moment: a last chance for a peer that has been silent. */
+    default boolean answersPromptly(String address) {
+        return isAlive(address);
+    }
+}

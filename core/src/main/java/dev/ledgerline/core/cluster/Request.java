@@ -1,0 +1,173 @@
+package dev.ledgerline.core.cluster;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.commit.CommitRequest;
+import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Pending;
+import dev.ledgerline.core.snapshot.Findings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What only a table's sequencer can do. Each is safe to carry out twice, and most are answered with one number. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface Request {
+    /** The answer where there is no version or task to give. */
+    long NOTHING = -1;
+
+    /** A number, and the compaction or merge, the run or the table that the request was about, if any, and whether a commit was skipped. */
+    record Answer(
+            long number,
+            @Nullable RunId job,
+            @Nullable RunRef run,
+            @Nullable String tableId,
+            boolean skipped) {
+        static Answer of(long number) {
+            return new Answer(number, null, null, null, false);
+        }
+
+        static Answer of(CommitResult commit) {
+            return new Answer(commit.version(), null, null, null, commit.skipped());
+        }
+
+        static Answer ofJob(@Nullable RunId job) {
+            return new Answer(0, job, null, null, false);
+        }
+
+        static Answer ofTable(String id) {
+            return new Answer(0, null, null, id, false);
+        }
+    }
+
+    Answer answer(Leader leader);
+
+    /** Like {@link #answer}. A kind that comes in crowds leaves its wait for the log to the caller. */
+    default Pending<Answer> begin(Leader leader) {
+        return Pending.done(answer(leader));
+    }
+
+    /** Answered with the id of the table that this key has created, now or before. */
+    record Create(String key, String id, TableDefinition definition) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.ofTable(leader.create(key, id, definition));
+        }
+    }
+
+    record Drop(String key, String id) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.ofTable(leader.drop(key, id));
+        }
+    }
+
+    record Commit(CommitRequest commit, @Nullable Findings findings) implements Request {
+        public Commit(CommitRequest commit) {
+            this(commit, null);
+        }
+
+        @Override
+        public Answer answer(Leader leader) {
+            return begin(leader).finish();
+        }
+
+        @Override
+        public Pending<Answer> begin(Leader leader) {
+            return leader.commit(commit, findings).map(Answer::of);
+        }
+    }
+
+    record Checkpoint(boolean full) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.checkpoint(full));
+        }
+    }
+
+    record OpenMerge(String tableId, Entry.MergeOpened merge) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.ofJob(leader.merges().open(tableId, merge));
+        }
+    }
+
+    record CommitMerge(RunId id) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.merges().commit(id));
+        }
+    }
+
+    record AbandonMerge(String tableId, RunId id) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            leader.merges().abandon(tableId, id);
+            return Answer.of(NOTHING);
+        }
+    }
+
+    record TakeLease(RunId merge) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            Integer task = leader.merges().lease(merge);
+            return Answer.of(task == null ? NOTHING : task);
+        }
+    }
+
+    record TakeCompaction() implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.ofJob(leader.compactor().offers().take());
+        }
+    }
+
+    record Preview(
+            String coordinator,
+            Compactor.Size lane,
+            @Nullable RunId ready) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return new Answer(0, null, leader.compactor().previews(lane).visit(coordinator, ready), null, false);
+        }
+    }
+
+    /** Answered with {@link #NOTHING} if there is no such merge or compaction. */
+    record RenewLease(RunId id, int task) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(
+                    leader.merges().renew(id, task)
+                                    || leader.compactor().offers().renew(id)
+                            ? task
+                            : NOTHING);
+        }
+    }
+
+    record MakeClaim(List<RunId> consumed, @Nullable RunRef dead) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            leader.claims().claim(consumed, dead);
+            return Answer.of(NOTHING);
+        }
+    }
+
+    /** Answered with {@link #NOTHING} if there is nothing left to delete. */
+    record ShareClaim(RunId id) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.claims().share(id) ? 0 : NOTHING);
+        }
+    }
+
+    record FinishClaim(RunId id) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            leader.claims().finish(id);
+            return Answer.of(NOTHING);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package dev.ledgerline.core.cluster;
+
+import dev.ledgerline.core.log.Entry;
+import org.jspecify.annotations.Nullable;
+
+/** What this process has lately heard from a table's sequencer. Only timing depends on it. Thread-safe. */
+final class SequencerHealth {
+    private volatile Entry.@Nullable Fence heard;
+    private volatile Entry.@Nullable Fence silent;
+    private volatile @Nullable FirstTry firstTry;
+
+    private record FirstTry(Entry.Fence sequencer, long nanos) {}
+
+    void trying(Entry.Fence sequencer, long nowNanos) {
+        if (!hasTriedSince(sequencer, nowNanos)) {
+            firstTry = new FirstTry(sequencer, nowNanos);
+        }
+    }
+
+    /** Whether the first write for it was at {@code nanos} or before. */
+    boolean hasTriedSince(Entry.Fence sequencer, long nanos) {
+        FirstTry first = firstTry;
+        return first != null && first.sequencer().equals(sequencer) && nanos - first.nanos() >= 0;
+    }
+
+    /** The last sequencer that answered. */
+    Entry.@Nullable Fence lastHeard() {
+        return heard;
+    }
+
+    void heard(Entry.Fence sequencer) {
+        heard = sequencer;
+        silent = null;
+    }
+
+    void missed(Entry.Fence sequencer) {
+        silent = sequencer;
+    }
+
+    /** Whether it has answered at any time in its term. */
+    boolean hasHeard(Entry.Fence sequencer) {
+        return sequencer.equals(heard);
+    }
+
+    /** Whether it failed to answer the last time. */
+    boolean isOf(Entry.Fence sequencer) {
+        return sequencer.equals(silent);
+    }
+}

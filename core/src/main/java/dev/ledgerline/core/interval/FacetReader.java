@@ -1,0 +1,140 @@
+package dev.ledgerline.core.interval;
+
+import dev.ledgerline.core.condition.Facet.Aspect;
+import dev.ledgerline.core.run.BlockReader;
+import dev.ledgerline.core.run.Kind;
+import dev.ledgerline.core.run.LongVector;
+import dev.ledgerline.core.run.Part;
+import dev.ledgerline.core.run.StreamId;
+import dev.ledgerline.core.run.Vector;
+
+/** Reads a block's statistics as intervals, one a row. For one thread. */
+public final class FacetReader {
+    public static final int MOST_BLOCK_ROWS = Part.MAX_BLOCK_ROWS;
+
+    /** The most that {@link #selectAmong} takes. */
+    public static final int FEW_ROWS = MOST_BLOCK_ROWS / 16;
+
+    private final BlockReader blocks = new BlockReader();
+    private final Buffers buffers = new Buffers();
+    private final Buffers chosen = new Buffers();
+    private final int[] passedAmong = new int[FEW_ROWS];
+
+    /** Writes the rows that pass, counted from the block's start, to the front of {@code passed}, and counts them. */
+    public int select(Filter filter, Part part, int block, int[] passed) {
+        Sieve sieve = filter.sieve();
+        if (sieve instanceof LongSieve keys && !mayPass(filter.streams(), keys, part, block)) {
+            return 0;
+        }
+        int count = sieve.select(read(filter.streams(), part, block, sieve.needsLows(), sieve.needsHighs()), passed);
+        return keepPresent(filter.streams(), part, block, passed, count);
+    }
+
+    /** Most blocks hold nothing for a narrow range, which their packed numbers show without being decoded. */
+    private boolean mayPass(FacetStreams streams, LongSieve sieve, Part part, int block) {
+        StreamId low = streams.low;
+        StreamId high = streams.high;
+        boolean isRange = sieve.steps() == 1 && sieve.needsLows() && sieve.needsHighs();
+        if (!isRange || low == null || high == null || low.equals(high) || low.kind() != Kind.LONG) {
+            return true;
+        }
+        return blocks.mayOverlap(
+                part, low, high, block, streams.coverage.leastReaching(sieve.floor()), sieve.ceiling());
+    }
+
+    /** An interval for every row, also those that {@link #keepPresent} drops. Valid until the next read. */
+    public Intervals read(FacetStreams streams, Part part, int block) {
+        return read(streams, part, block, true, true);
+    }
+
+    private Intervals read(FacetStreams streams, Part part, int block, boolean withLows, boolean withHighs) {
+        Kind kind = streams.low == null ? Kind.LONG : streams.low.kind();
+        Vector lows = buffers.emptyLows(kind);
+        Vector highs = buffers.emptyHighs(kind);
+        if (streams.low != null && withLows) {
+            blocks.read(part, streams.low, block, lows);
+        }
+        if (streams.high != null && withHighs) {
+            if (withLows && streams.high.equals(streams.low)) {
+                highs = lows;
+            } else {
+                blocks.read(part, streams.high, block, highs);
+            }
+        }
+        Intervals intervals = buffers.emptyIntervals(streams);
+        intervals.addRows(lows, highs, part.blockRows(block), streams.coverage);
+        return intervals;
+    }
+
+    /**
+     * Narrows the first {@code count} of {@code rows}, which are few and ascend, to those that pass, and counts those.
+     */
+    public int selectAmong(Filter filter, Part part, int block, int[] rows, int count) {
+        FacetStreams streams = filter.streams();
+        Kind kind = streams.low == null ? Kind.LONG : streams.low.kind();
+        Vector lows = chosen.emptyLows(kind);
+        Vector highs = chosen.emptyHighs(kind);
+        if (streams.low != null && streams.low.equals(streams.high)) {
+            highs = pick(part, streams.low, block, rows, count, lows);
+        } else if (streams.low != null && streams.high != null) {
+            lows = filter.sieve().needsLows() ? pick(part, streams.low, block, rows, count, lows) : lows;
+            highs = filter.sieve().needsHighs() ? pick(part, streams.high, block, rows, count, highs) : highs;
+        }
+        Intervals intervals = chosen.emptyIntervals(streams);
+        intervals.addRows(lows, highs, count, streams.coverage);
+        int passed = filter.sieve().select(intervals, passedAmong);
+        for (int i = 0; i < passed; i++) {
+            rows[i] = rows[passedAmong[i]];
+        }
+        return keepPresent(streams, part, block, rows, passed);
+    }
+
+    private Vector pick(Part part, StreamId stream, int block, int[] rows, int count, Vector into) {
+        Vector span = buffers.emptyLows(stream.kind());
+        blocks.read(part, stream, block, rows[0], rows[count - 1] + 1, span);
+        for (int i = 0; i < count; i++) {
+            into.copy(i, span, rows[i] - rows[0]);
+        }
+        return into;
+    }
+
+    /** Narrows the first {@code count} of {@code rows} to the files that have an interval, and counts those. */
+    public int keepPresent(FacetStreams streams, Part part, int block, int[] rows, int count) {
+        if (count == 0 || streams.presence == null || ZoneJudge.presence(streams, part::bounds, block) == Verdict.ALL) {
+            return count;
+        }
+        Vector deciding = buffers.emptyLows(streams.presence.kind());
+        blocks.read(part, streams.presence, block, deciding);
+        if (streams.presence.role() == StreamId.Role.PARTITION) {
+            return keepByPartition(deciding, streams.aspect == Aspect.PARTITION_VALUE, rows, count);
+        }
+        Vector records = buffers.emptyHighs(Kind.LONG);
+        blocks.read(part, StreamId.NUM_RECORDS, block, records);
+        return keepNotAllNull((LongVector) deciding, (LongVector) records, rows, count);
+    }
+
+    private static int keepByPartition(Vector values, boolean hasValue, int[] rows, int count) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            if (values.isPresent(rows[i]) == hasValue) {
+                rows[kept++] = rows[i];
+            }
+        }
+        return kept;
+    }
+
+    private static int keepNotAllNull(LongVector nulls, LongVector records, int[] rows, int count) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            if (!nulls.isPresent(row) || !records.isPresent(row) || nulls.get(row) != records.get(row)) {
+                rows[kept++] = row;
+            }
+        }
+        return kept;
+    }
+
+    public long retainedBytes() {
+        return buffers.retainedBytes() + chosen.retainedBytes();
+    }
+}

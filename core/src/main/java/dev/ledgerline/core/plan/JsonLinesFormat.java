@@ -1,0 +1,39 @@
+package dev.ledgerline.core.plan;
+
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.action.ActionWriter;
+import dev.ledgerline.core.action.JsonBuffer;
+import dev.ledgerline.core.action.RowSizes;
+import java.nio.ByteBuffer;
+
+record JsonLinesFormat(TableDefinition table, long version, boolean withStats) implements PlanFormat {
+    /** Growing by steps to a chunk's size would allocate three times as much. */
+    private static final int EXPECTED_LINE_BYTES = 200;
+
+    @Override
+    public ByteBuffer header() {
+        return ByteBuffer.allocate(0);
+    }
+
+    @Override
+    public Encoder newEncoder() {
+        ActionWriter writer = new ActionWriter(table);
+        JsonBuffer lines = new JsonBuffer(0);
+        return files -> {
+            lines.clear();
+            lines.makeRoom(Selection.count(files) * EXPECTED_LINE_BYTES);
+            files.forEach(selection -> writer.planAdds(selection.run(), selection.rows(), withStats, lines));
+            return lines.view();
+        };
+    }
+
+    @Override
+    public ByteBuffer trailer(long files) {
+        return ByteBuffer.wrap(JsonBuffer.literal("{\"end\":{\"version\":" + version + ",\"files\":" + files + "}}\n"));
+    }
+
+    @Override
+    public RowSizes sizes() {
+        return RowSizes.of(table, withStats);
+    }
+}

@@ -1,0 +1,158 @@
+package dev.ledgerline.core.plan;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.index.Section;
+import dev.ledgerline.core.interval.FacetStreams;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.StreamId;
+import dev.ledgerline.core.store.Resources;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds the live files that a condition cannot rule out. One serves all the tables of a process, and owns the column
+ * indexes, which it builds in the background for the columns that plans ask for. Thread-safe.
+ */
+public final class Planner implements AutoCloseable {
+    /** The most ranges that a plan is cut into. */
+    public static final int MAX_SPLITS = 100_000;
+
+    private static final int FILES_PER_VISIT = 8192;
+
+    final PlanContext context;
+    private final MemoryBudget budget;
+    private final ConditionMemory conditions;
+
+    public Planner(Resources resources) {
+        this.context = new PlanContext(resources);
+        this.budget = resources.memory();
+        this.conditions = new ConditionMemory(resources);
+    }
+
+    /** Parses SQL once there is memory for it, or is refused with {@code busy}. A caller may hold only one at a time. */
+    public HeldCondition parse(@Nullable String sql, TableDefinition table) {
+        return parse(Objects.requireNonNullElse(sql, ""), () -> Condition.parse(sql, table));
+    }
+
+    /** The same for a {@code text} in another language. */
+    public HeldCondition parse(String text, Supplier<Condition> parser) {
+        return conditions.hold(text, parser);
+    }
+
+    /** Reserves memory for the reply, or is refused with {@code busy}. Nothing is read before the first pull. */
+    public Scan scan(List<MaskedRun> files, Condition condition, KeyRange range, PlanFormat format) {
+        Pruner pruner = new Pruner(context, files, condition, range);
+        pruner.bePatient();
+        return new Scan(context, pruner, format);
+    }
+
+    /** Hands the plan to {@code visitor} a few thousand files at a time, from several threads at once. */
+    public void forEach(List<MaskedRun> files, Condition condition, KeyRange range, Consumer<Selection> visitor) {
+        try (Pruner pruner = new Pruner(context, files, condition, range)) {
+            while (!pruner.isDone()) {
+                Backlog backlog = new Backlog();
+                pruner.nextWave().forEach(found -> backlog.add(found.selection()));
+                int filesEach = (int) Math.min(FILES_PER_VISIT, 64 + backlog.rows() / 32);
+                List<Backlog.Piece> pieces = backlog.take(Integer.MAX_VALUE, filesEach);
+                pruner.inParallel(pieces.size(), i -> pieces.get(i).open(false).forEach(visitor));
+            }
+        }
+    }
+
+    /** The planned rows of each run, in the order of {@code files}. They take up to a bit for every row of the runs. */
+    public List<RoaringBitmap> select(List<MaskedRun> files, Condition condition) {
+        List<RoaringBitmap> rows =
+                files.stream().map(run -> new RoaringBitmap()).toList();
+        try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
+            while (!pruner.isDone()) {
+                pruner.nextWave().forEach(found -> rows.get(found.runNumber())
+                        .or(found.selection().rows()));
+            }
+        }
+        return rows;
+    }
+
+    /** Exactly {@code count} ranges, some of which may be empty. They hold for any layout of the same files. */
+    public Splits split(List<MaskedRun> files, Condition condition, int count) {
+        if (count < 1 || count > MAX_SPLITS) {
+            throw LedgerlineException.badRequest(
+                    "A plan is cut into 1 to " + MAX_SPLITS + " pieces, not " + count + ".");
+        }
+        try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
+            Splitter splitter = new Splitter(pruner, budget);
+            return new Splits(splitter.survey(count), splitter.cut(count));
+        }
+    }
+
+    /** Ranges of about {@code filesPerSplit} files: at least one range, and at most {@link #MAX_SPLITS} or what memory holds. */
+    public Splits splitEvery(List<MaskedRun> files, Condition condition, long filesPerSplit) {
+        if (filesPerSplit < 1) {
+            throw LedgerlineException.badRequest("filesPerSplit must be at least 1, not " + filesPerSplit + ".");
+        }
+        try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
+            Splitter splitter = new Splitter(pruner, budget);
+            long planned = splitter.survey(splitCount(liveFiles(files), filesPerSplit));
+            return new Splits(
+                    planned, splitter.cut(Math.min(splitCount(planned, filesPerSplit), splitter.affordableRanges())));
+        }
+    }
+
+    private static int splitCount(long files, long filesPerSplit) {
+        return (int) Math.min(MAX_SPLITS, 1 + Math.max(0, files - 1) / filesPerSplit);
+    }
+
+    /** Plans without reading paths, and reports the work. */
+    public Explanation explain(List<MaskedRun> files, Condition condition) {
+        try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
+            while (!pruner.isDone()) {
+                pruner.nextWave();
+            }
+            return new Explanation(pruner.filesFound(), liveFiles(files), files.size(), pruner.explainTerms());
+        }
+    }
+
+    private static long liveFiles(List<MaskedRun> files) {
+        return files.stream().mapToLong(MaskedRun::liveRows).sum();
+    }
+
+    /**
+     * Gives a run that is about to join a table the indexes that the table's runs have, so that plans do not slow down
+     * when it does. Works on the caller's thread, giving way to urgent work, and never fails.
+     */
+    public void prepare(Run newRun, List<MaskedRun> like) {
+        if (Section.of(newRun).stream().anyMatch(Section::isWorthIndexing)) {
+            context.indexer.prepare(newRun, sectionsOf(like));
+        }
+    }
+
+    /** The streams that {@link #prepare} would read. */
+    public List<StreamId> streamsToPrepare(List<MaskedRun> like) {
+        return context.indexer.inUse(sectionsOf(like)).stream()
+                .flatMap(FacetStreams::all)
+                .distinct()
+                .toList();
+    }
+
+    private static List<Section> sectionsOf(List<MaskedRun> runs) {
+        return runs.stream().flatMap(run -> Section.of(run.run()).stream()).toList();
+    }
+
+    /** Whether indexes are being built in the background. */
+    public boolean isIndexing() {
+        return context.indexer.isBuilding();
+    }
+
+    /** Stops building indexes. Those that are finished stay on the local disk for the next process. */
+    @Override
+    public void close() {
+        context.indexer.close();
+    }
+}

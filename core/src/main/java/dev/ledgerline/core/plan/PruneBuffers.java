@@ -1,0 +1,13 @@
+package dev.ledgerline.core.plan;
+
+import dev.ledgerline.core.index.IndexReader;
+import dev.ledgerline.core.interval.FacetReader;
+import dev.ledgerline.core.interval.ZoneJudge;
+
+/** The buffers with which one thread prunes. They are lent for a section at a time, so that plans allocate none. */
+final class PruneBuffers {
+    final ZoneJudge zones = new ZoneJudge();
+    final IndexReader index = new IndexReader();
+    final int[] rows = new int[FacetReader.MOST_BLOCK_ROWS];
+    FacetReader blocks = new FacetReader();
+}

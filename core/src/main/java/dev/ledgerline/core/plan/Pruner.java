@@ -1,0 +1,200 @@
+package dev.ledgerline.core.plan;
+
+import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.condition.Rule;
+import dev.ledgerline.core.index.Section;
+import dev.ledgerline.core.interval.FacetStreams;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.Prefetch;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Cores.Priority;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds a plan's rows in waves. A wave prunes sections in parallel until it has found enough, so memory is bounded by
+ * a wave and no thread is held between two. A plan is urgent until it proves large or costly, or has to read much for
+ * lack of an index. For one thread at a time.
+ */
+final class Pruner implements AutoCloseable {
+    /** A plan of up to this many files is small. */
+    static final int SMALL_PLAN_FILES = 1 << 14;
+
+    private static final int FILES_PER_WAVE = 1 << 16;
+    private static final int EXAMINED_ROWS_PER_WAVE = 1 << 24;
+    private static final int URGENT_UNINDEXED_ROWS = 1 << 17;
+    private static final int CROWDED_UNINDEXED_ROWS = 1 << 15;
+    private static final int UNINDEXED_ROWS_PER_TURN = 1 << 23;
+
+    /** Live rows of the run at {@code runNumber} in the list of files. */
+    record Found(int runNumber, Selection selection) {}
+
+    private record Task(int runNumber, Section section) {}
+
+    private final PlanContext context;
+    private final List<MaskedRun> files;
+    private final Rule rule;
+    private final KeyRange range;
+    private final List<PlanTerm> terms = new ArrayList<>();
+    private final IdentityHashMap<Rule, PlanTerm> termsByRule = new IdentityHashMap<>();
+    private final List<Section> sections = new ArrayList<>();
+    private final IndexUse indexUse;
+    private final AtomicLong rowsExamined = new AtomicLong();
+    private List<Task> remaining = new ArrayList<>();
+    private boolean begun;
+    private boolean scansInFull;
+    private boolean patient;
+    private boolean mayPostpone;
+    private long filesFound;
+
+    Pruner(PlanContext context, List<MaskedRun> files, Condition condition, KeyRange range) {
+        this.context = context;
+        this.files = files;
+        this.rule = condition.rule();
+        this.range = range;
+        this.indexUse = new IndexUse(context.indexes, context.indexer);
+        indexUse.allow(context.fullScans.isCrowded() ? CROWDED_UNINDEXED_ROWS : URGENT_UNINDEXED_ROWS, false);
+        compileTerms(rule);
+        for (int number = 0; number < files.size(); number++) {
+            for (Section section : Section.of(files.get(number).run())) {
+                sections.add(section);
+                remaining.add(new Task(number, section));
+            }
+        }
+    }
+
+    private void compileTerms(Rule node) {
+        if (node instanceof Rule.AllOf all) {
+            all.rules().forEach(this::compileTerms);
+        } else if (node instanceof Rule.AnyOf any) {
+            any.rules().forEach(this::compileTerms);
+        } else {
+            PlanTerm term = new PlanTerm((Rule.Term) node);
+            terms.add(term);
+            termsByRule.put(node, term);
+            context.indexer.noteUse(term.filter.streams());
+        }
+    }
+
+    boolean isDone() {
+        return remaining.isEmpty();
+    }
+
+    /** So far. A key range is a piece of some larger job, however few files it holds. */
+    boolean isSmall() {
+        return filesFound <= SMALL_PLAN_FILES && range.equals(KeyRange.ALL);
+    }
+
+    long filesFound() {
+        return filesFound;
+    }
+
+    /** Runs {@code job} for each index on the cores, at the priority that the plan has earned so far. */
+    void inParallel(int count, IntConsumer job) {
+        Cores cores = context.resources.cores();
+        boolean costly = scansInFull || rowsExamined.get() >= EXAMINED_ROWS_PER_WAVE;
+        Priority priority = isSmall() && !costly ? Priority.URGENT : Priority.BULK;
+        try (Cores.Urgent urgent = priority == Priority.URGENT ? cores.urgent() : null) {
+            if (patient) {
+                context.permits.withPermit(priority, () -> cores.forEach(priority, count, job));
+            } else {
+                cores.forEach(priority, count, job);
+            }
+        }
+    }
+
+    /** Lets the plan queue for the cores, and wait for an index. No commit may be waiting on it. */
+    void bePatient() {
+        patient = true;
+        indexUse.joinWaiters();
+    }
+
+    /** Whether a patient plan throws {@link IndexPending} instead of waiting. */
+    void setMayPostpone(boolean may) {
+        mayPostpone = may;
+    }
+
+    /** The next wave's finds, which may be none. */
+    List<Found> nextWave() {
+        if (!begun) {
+            // On this thread, since a core that waited for the store would hold up other plans too.
+            Prefetch prefetch = new Prefetch();
+            files.forEach(run -> prefetch.addIfSmall(run.run()));
+            prefetch.await();
+            begun = true;
+        }
+        List<Found> found = new ArrayList<>();
+        if (!scansInFull) {
+            runWave(found);
+            scansInFull = indexUse.isAllowanceSpent();
+        } else if (patient && context.fullScans.isCrowded() && awaitIndex()) {
+            scansInFull = false;
+            indexUse.allow(URGENT_UNINDEXED_ROWS, false);
+        } else {
+            indexUse.allow(UNINDEXED_ROWS_PER_TURN, true);
+            context.fullScans.inTurn(() -> runWave(found));
+        }
+        return found;
+    }
+
+    /** Returns false if no index is left that waiting might bring. */
+    private boolean awaitIndex() {
+        FacetStreams wanted = indexUse.requestMostMissed(sections);
+        if (wanted != null) {
+            context.fullScans.awaitIndex(wanted, mayPostpone);
+        }
+        return wanted != null;
+    }
+
+    private void runWave(List<Found> found) {
+        List<Task> tasks = remaining;
+        @Nullable RoaringBitmap[] results = new RoaringBitmap[tasks.size()];
+        AtomicLong rows = new AtomicLong();
+        long mostExamined = rowsExamined.get() + EXAMINED_ROWS_PER_WAVE;
+        inParallel(tasks.size(), i -> {
+            if (rows.get() < FILES_PER_WAVE && rowsExamined.get() < mostExamined && !indexUse.isAllowanceSpent()) {
+                RoaringBitmap live = liveRows(tasks.get(i));
+                results[i] = live;
+                rows.addAndGet(live == null ? 0 : live.getLongCardinality());
+            }
+        });
+        filesFound += rows.get();
+        remaining = new ArrayList<>();
+        for (int i = 0; i < results.length; i++) {
+            Task task = tasks.get(i);
+            RoaringBitmap live = results[i];
+            if (live == null) {
+                remaining.add(task);
+            } else if (!live.isEmpty()) {
+                found.add(new Found(task.runNumber, new Selection(task.section.run(), live)));
+            }
+        }
+    }
+
+    private @Nullable RoaringBitmap liveRows(Task task) {
+        PruneBuffers tools = context.borrowTools();
+        SectionPruner pruner = new SectionPruner(task.section, termsByRule, indexUse, tools);
+        RoaringBitmap rows = pruner.prune(rule, range);
+        rowsExamined.addAndGet(pruner.rowsExamined());
+        context.returnTools(tools);
+        if (rows != null && !rows.isEmpty()) {
+            files.get(task.runNumber).dead().removeFrom(rows);
+        }
+        return rows;
+    }
+
+    List<Explanation.Term> explainTerms() {
+        return terms.stream().map(PlanTerm::explain).toList();
+    }
+
+    /** Only now asks for the indexes that the plan lacked, so that building them does not slow it. */
+    @Override
+    public void close() {
+        indexUse.requestLacking(sections);
+    }
+}

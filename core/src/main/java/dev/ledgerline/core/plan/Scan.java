@@ -1,0 +1,182 @@
+package dev.ledgerline.core.plan;
+
+import dev.ledgerline.core.run.PageIn;
+import dev.ledgerline.core.run.Staging;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.store.SlowReads;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan's reply, produced as it is pulled, a few chunks ahead at most. A reader that stalls holds those buffers and no
+ * thread. For one thread at a time, which need not be the same.
+ */
+public final class Scan implements AutoCloseable {
+    /** Whichever thread comes first encodes it. */
+    private record Chunk(PlanFormat.Encoder encoder, int files, FutureTask<ByteBuffer> bytes) {}
+
+    private final Cores cores;
+    private final SlowReads slowReads;
+    private final Pruner pruner;
+    private final PlanFormat format;
+    private final ChunkPolicy policy;
+    private final Staging staging;
+    private final Backlog backlog = new Backlog();
+    private final Queue<PlanFormat.Encoder> idleEncoders = new ArrayDeque<>();
+    /** Their buffers are the caller's until it has pulled all that is ready. */
+    private final List<PlanFormat.Encoder> lentEncoders = new ArrayList<>();
+
+    private final Queue<Chunk> ahead = new ArrayDeque<>();
+    private final Queue<ByteBuffer> ready = new ArrayDeque<>();
+    private boolean ended;
+    private boolean broken;
+
+    Scan(PlanContext context, Pruner pruner, PlanFormat format) {
+        this.cores = context.resources.cores();
+        this.slowReads = context.resources.disk().slowReads();
+        this.pruner = pruner;
+        this.format = format;
+        this.staging = new Staging(context.resources.disk());
+        this.policy = new ChunkPolicy(context, format.sizes());
+    }
+
+    /**
+     * The next bytes, valid until the next call, or null after the trailer. The first call reads the first files too,
+     * so damage shows before anything is sent. After a failure the scan is of no more use: it never skips files
+     * silently.
+     */
+    public @Nullable ByteBuffer next() {
+        if (broken) {
+            throw new IllegalStateException("This scan has failed or is closed");
+        }
+        if (ready.isEmpty() && !ended) {
+            broken = true;
+            refill();
+            broken = false;
+        }
+        return ready.poll();
+    }
+
+    /** Before the first pull: lets that pull throw {@link IndexPending}, where it would hold its thread and wait. */
+    public void allowPostponing() {
+        pruner.setMayPostpone(true);
+    }
+
+    /** How many files the plan holds, once {@link #next} has returned null. */
+    public long files() {
+        return pruner.filesFound();
+    }
+
+    private void refill() {
+        idleEncoders.addAll(lentEncoders);
+        lentEncoders.clear();
+        if (pruner.filesFound() == 0) {
+            offer(format.header());
+        }
+        List<Selection> found = new ArrayList<>();
+        while ((isDrained() || pruner.isSmall()) && !pruner.isDone()) {
+            for (Pruner.Found some : pruner.nextWave()) {
+                found.add(some.selection());
+                backlog.add(staged(some.selection()));
+            }
+        }
+        if (pruner.isSmall() && slowReads.areCommon()) {
+            // On this thread, since a core that waited for the disk would hold up other plans too.
+            PageIn pages = new PageIn();
+            found.forEach(files -> pages.addRows(files.run(), files.rows()));
+            pages.await(slowReads);
+        }
+        pruner.setMayPostpone(false);
+        if (!isDrained()) {
+            if (pruner.filesFound() > Pruner.SMALL_PLAN_FILES) {
+                encodeAhead();
+            } else {
+                encodeNow();
+            }
+        }
+        if (isDrained() && pruner.isDone()) {
+            offer(format.trailer(pruner.filesFound()));
+            ended = true;
+        }
+    }
+
+    private Selection staged(Selection files) {
+        return new Selection(files.run().through(staging), files.rows());
+    }
+
+    private boolean isDrained() {
+        return backlog.rows() == 0 && ahead.isEmpty();
+    }
+
+    /** Spreads a few files over the cores, and waits for all of them. */
+    private void encodeNow() {
+        int most = policy.chunks(backlog.rows(), pruner.isSmall());
+        List<Chunk> chunks = newChunks(most, policy.filesPerChunk(backlog.rows(), most));
+        pruner.inParallel(chunks.size(), i -> chunks.get(i).bytes.run());
+        chunks.forEach(this::lend);
+    }
+
+    /** Keeps the pool encoding the next chunks while the caller sends this one, which takes it as long. */
+    private void encodeAhead() {
+        int most = policy.chunks(Integer.MAX_VALUE, false);
+        for (Chunk chunk : newChunks(most - ahead.size(), policy.filesPerChunk(Integer.MAX_VALUE, 1))) {
+            ahead.add(chunk);
+            var unused = cores.submit(Cores.Priority.BULK, Executors.callable(chunk.bytes));
+        }
+        if (!ahead.element().bytes.isDone()) {
+            pruner.inParallel(1, i -> helpUntilOldestIsDone());
+        }
+        lend(ahead.remove());
+    }
+
+    /** Sleeping and being woken would take as long as a chunk. */
+    private void helpUntilOldestIsDone() {
+        for (Chunk chunk : ahead) {
+            if (!ahead.element().bytes.isDone()) {
+                chunk.bytes.run();
+            }
+        }
+    }
+
+    private List<Chunk> newChunks(int most, int filesEach) {
+        List<Chunk> chunks = new ArrayList<>();
+        for (Backlog.Piece piece : backlog.take(most, filesEach)) {
+            PlanFormat.Encoder encoder = idleEncoders.isEmpty() ? format.newEncoder() : idleEncoders.remove();
+            FutureTask<ByteBuffer> bytes = new FutureTask<>(() -> encoder.encode(piece.open(policy.hasStatistics)));
+            chunks.add(new Chunk(encoder, piece.files(), bytes));
+        }
+        return chunks;
+    }
+
+    private void lend(Chunk chunk) {
+        ByteBuffer bytes = Cores.await(chunk.bytes);
+        policy.noteBytesPerFile(bytes.remaining() / chunk.files);
+        lentEncoders.add(chunk.encoder);
+        offer(bytes);
+    }
+
+    private void offer(ByteBuffer bytes) {
+        if (bytes.hasRemaining()) {
+            ready.add(bytes);
+        }
+    }
+
+    @Override
+    public void close() {
+        broken = true;
+        ready.clear();
+        ahead.forEach(chunk -> chunk.bytes.cancel(false));
+        ahead.clear();
+        idleEncoders.clear();
+        lentEncoders.clear();
+        staging.close();
+        policy.close();
+        pruner.close();
+    }
+}

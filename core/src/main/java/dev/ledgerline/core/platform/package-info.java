@@ -1,5 +1,0 @@
-/**
- * Time, randomness, locks and threads. The rest of the core takes them from here, so that a deterministic simulation
- * can replace them.
- */
-package dev.ledgerline.core.platform;

@@ -1,0 +1,94 @@
+package dev.ledgerline.core.runtime;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Shares the processors between small plans, large jobs and maintenance. Jobs are not preempted, so they should take a
+ * few milliseconds each. Thread-safe.
+ */
+public interface Cores extends AutoCloseable {
+    /** In the order of service. Lower priorities get a small part of the turns, so that none starves. */
+    enum Priority {
+        URGENT,
+        BULK,
+        BACKGROUND
+    }
+
+    /** Marks a small plan or a commit in flight until it is closed. */
+    interface Urgent extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    int count();
+
+    /** A pool thread that waits for the result runs the job itself if nobody has begun it, so nesting is safe. */
+    <T> Future<T> submit(Priority priority, Callable<T> job);
+
+    /**
+     * Runs {@code job} for each index below {@code count}, with the caller taking part, so nesting cannot deadlock.
+     * After a failure no more indexes begin; once those begun have ended, the first failure is rethrown as it is.
+     */
+    void forEach(Priority priority, int count, IntConsumer job);
+
+    /** Like {@link #forEach}, for jobs that mostly wait for the store. */
+    void forEachBlocking(int count, IntConsumer job);
+
+    /**
+     * Runs a short job on the caller, once a core is free of such jobs. Hundreds of request threads that all compute would
+     * starve the few that they depend on: the sequencer's turn, the network and the JVM's compilers. A job that waits for
+     * the store gives its place up.
+     */
+    <T> T inTurn(Supplier<T> job);
+
+    /** Begins a job that mostly waits for the store. It runs on the caller if no thread is free. */
+    <T> Future<T> submitBlocking(Callable<T> job);
+
+    /**
+     * Queues a long job for the one background thread. Its failure is logged.
+     *
+     * @return false if the queue is full or closed, so that the job will not run
+     */
+    boolean background(Runnable longJob);
+
+    /** Long work calls this between slices. It pauses briefly while urgent work is in flight, and never starves. */
+    void yieldToUrgent();
+
+    Urgent urgent();
+
+    /** Stops the threads. Jobs that arrive later run on their callers. */
+    @Override
+    void close();
+
+    static Cores pool(int threads) {
+        return pool(threads, 0);
+    }
+
+    /** With {@code storeThreads} that may wait for the store, if that is more than one loop uses. */
+    static Cores pool(int threads, int storeThreads) {
+        return new PooledCores(threads, storeThreads);
+    }
+
+    /** Runs everything at once on the calling thread. */
+    static Cores inline() {
+        return InlineCores.INSTANCE;
+    }
+
+    /** Waits for a submitted job, and rethrows its failure as it is. */
+    static <T> T await(Future<T> job) {
+        try (Trace.Span unused = Trace.awaitOthers()) {
+            return job.get();
+        } catch (ExecutionException failed) {
+            throw Loop.unchecked(failed.getCause() == null ? failed : failed.getCause());
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new LedgerlineException(ErrorCode.BUSY, "The work was interrupted. Try again.", interrupted);
+        }
+    }
+}

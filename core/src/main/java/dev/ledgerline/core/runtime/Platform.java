@@ -1,0 +1,44 @@
+package dev.ledgerline.core.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+
+/** Everything that makes two runs of the same code differ, except {@link Cores} and the store. Thread-safe. */
+public interface Platform {
+    /** Wall-clock time, which may jump and differs between machines. No safety argument may rest on it. */
+    long nowMillis();
+
+    /** Monotonic time, for deadlines and durations within this process. */
+    long nanoTime();
+
+    /** Random enough to name objects uniquely across all processes. */
+    long randomLong();
+
+    /** An interrupt ends the sleep with {@code busy} and leaves the thread's flag set. */
+    void sleep(Duration duration);
+
+    /** A fair, reentrant lock: the only kind that may be held across a store call. */
+    Lock newLock();
+
+    /** Takes a permit, waiting at most {@code timeout} for one. A platform that can block need not poll like this. */
+    default boolean acquire(Semaphore signal, Duration timeout) {
+        long deadline = nanoTime() + timeout.toNanos();
+        for (long pauseMillis = 1; !signal.tryAcquire(); pauseMillis = Math.min(2 * pauseMillis, 64)) {
+            if (nanoTime() - deadline >= 0) {
+                return false;
+            }
+            sleep(Duration.ofMillis(pauseMillis));
+        }
+        return true;
+    }
+
+    /** Runs {@code job} on another thread, at once. The caller bounds how many it starts. */
+    default void start(Runnable job) {
+        Daemons.POOL.execute(job);
+    }
+
+    static Platform system() {
+        return SystemPlatform.INSTANCE;
+    }
+}

@@ -1,0 +1,253 @@
+package dev.ledgerline.core.runtime;
+
+import dev.ledgerline.core.runtime.Cores.Priority;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One thread a core, a bounded set of threads that wait for the store, and one for long jobs. A job that has to wait for
+ * the store after all keeps its thread, and a new thread takes the core.
+ */
+final class PooledCores implements Cores {
+    private static final int STORE_THREADS_PER_LOOP = 32;
+
+    /** Each has a stack and a job's buffers. Beyond this, a job keeps its core, and callers run their loops alone. */
+    private static final int DISPLACED_THREADS_PER_CORE = 8;
+
+    private static final int BACKGROUND_QUEUE_JOBS = 4096;
+    private static final long LONGEST_YIELD_NANOS = 2_000_000;
+    private static final long YIELD_STEP_NANOS = 200_000;
+
+    /** Newcomers may pass those who wait, since turns in strict order leave cores idle. This bounds the harm. */
+    private static final Duration LONGEST_WAIT_FOR_TURN = Duration.ofMillis(50);
+
+    private final JobQueue queue = new JobQueue();
+    private final int count;
+    private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    private final Semaphore displaceable;
+    private final Semaphore turns;
+    private final ThreadPoolExecutor storeThreads;
+    private final ThreadPoolExecutor backgroundThread =
+            executor("background", 1, 1, new ArrayBlockingQueue<>(BACKGROUND_QUEUE_JOBS));
+    private final AtomicInteger urgentInFlight = new AtomicInteger();
+
+    PooledCores(int count, int storeThreads) {
+        if (count < 1) {
+            throw new IllegalArgumentException("A pool needs at least one thread.");
+        }
+        this.count = count;
+        this.turns = new Semaphore(count);
+        this.storeThreads =
+                executor("store", 0, Math.max(STORE_THREADS_PER_LOOP, storeThreads), new SynchronousQueue<>());
+        this.displaceable = new Semaphore(DISPLACED_THREADS_PER_CORE * count);
+        for (int core = 0; core < count; core++) {
+            startThread(core);
+        }
+    }
+
+    @Override
+    public int count() {
+        return count;
+    }
+
+    @Override
+    public <T> Future<T> submit(Priority priority, Callable<T> job) {
+        FutureTask<T> task = new FutureTask<>(job) {
+            private final IoClass ioClass = IoClass.current();
+
+            @Override
+            public void run() {
+                ioClass.run(super::run);
+            }
+
+            @Override
+            public T get() throws InterruptedException, ExecutionException {
+                if (!isDone() && threads.contains(Thread.currentThread())) {
+                    Trace.carry(this).run();
+                }
+                return super.get();
+            }
+        };
+        if (!queue.add(priority, Trace.carry(task))) {
+            task.run();
+        }
+        return task;
+    }
+
+    @Override
+    public void forEach(Priority priority, int count, IntConsumer job) {
+        if (count <= 0) {
+            return;
+        }
+        Loop loop = new Loop(count, job, waiting -> {
+            // Urgent work's waits overlap, as long as that leaves each core a thread to spare.
+            if (priority == Priority.URGENT && displaceable.availablePermits() > 2 * count()) {
+                addHelper(priority, waiting);
+            }
+        });
+        for (int helper = 1; helper < Math.min(count, count()); helper++) {
+            addHelper(priority, loop);
+        }
+        loop.complete(Platform.system());
+    }
+
+    private void addHelper(Priority priority, Loop loop) {
+        queue.add(priority, Trace.carry(() -> help(priority, loop)));
+    }
+
+    /** Goes back into the queue whenever another job waits, so that a long loop delays it by one index at most. */
+    private void help(Priority priority, Loop loop) {
+        while (loop.step()) {
+            if (queue.hasWaiting() || !threads.contains(Thread.currentThread())) {
+                addHelper(priority, loop);
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void forEachBlocking(int count, IntConsumer job) {
+        if (count <= 0) {
+            return;
+        }
+        Loop loop = new Loop(count, job);
+        int workers = 1;
+        while (workers < Math.min(count, STORE_THREADS_PER_LOOP)
+                && offer(storeThreads, Trace.carry(loop::runRemaining))) {
+            workers++;
+        }
+        loop.complete(Platform.system());
+    }
+
+    @Override
+    public <T> T inTurn(Supplier<T> job) {
+        if (!turns.tryAcquire()
+                && !Trace.get(Phase.PERMIT, () -> Platform.system().acquire(turns, LONGEST_WAIT_FOR_TURN))) {
+            return job.get();
+        }
+        List<T> result = new ArrayList<>(1);
+        StoreWaits.holding(turns::release, () -> result.add(job.get()));
+        return result.get(0);
+    }
+
+    @Override
+    public <T> Future<T> submitBlocking(Callable<T> job) {
+        FutureTask<T> task = new FutureTask<>(job);
+        IoClass ioClass = IoClass.current();
+        if (!offer(storeThreads, () -> ioClass.run(task))) {
+            task.run();
+        }
+        return task;
+    }
+
+    @Override
+    public boolean background(Runnable longJob) {
+        return offer(backgroundThread, () -> runLoggingFailure(longJob));
+    }
+
+    @Override
+    public void yieldToUrgent() {
+        // A pool thread that slept would withhold its core from the very work that it yields to.
+        if (urgentInFlight.get() == 0 || threads.contains(Thread.currentThread())) {
+            return;
+        }
+        long deadline = System.nanoTime() + LONGEST_YIELD_NANOS;
+        while (urgentInFlight.get() > 0 && System.nanoTime() - deadline < 0) {
+            LockSupport.parkNanos(YIELD_STEP_NANOS);
+        }
+    }
+
+    @Override
+    public Urgent urgent() {
+        urgentInFlight.incrementAndGet();
+        AtomicBoolean open = new AtomicBoolean(true);
+        return () -> {
+            if (open.getAndSet(false)) {
+                urgentInFlight.decrementAndGet();
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        queue.close();
+        storeThreads.shutdown();
+        backgroundThread.shutdownNow();
+        try {
+            backgroundThread.awaitTermination(2, TimeUnit.SECONDS);
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void startThread(int core) {
+        Thread thread = Daemons.named("core-" + core, () -> serve(core));
+        threads.add(thread);
+        thread.start();
+    }
+
+    private void serve(int core) {
+        Thread self = Thread.currentThread();
+        while (threads.contains(self)) {
+            try {
+                Runnable job = queue.take();
+                if (job == null) {
+                    return;
+                }
+                new StoreWaits.Watch(() -> displace(self, core)).over(job);
+            } catch (InterruptedException meantForACancelledJob) {
+                // The flag is clear again, and the thread serves on.
+            }
+            Thread.interrupted();
+        }
+        displaceable.release();
+    }
+
+    private void displace(Thread waiting, int core) {
+        if (displaceable.tryAcquire()) {
+            threads.remove(waiting);
+            startThread(core);
+        }
+    }
+
+    static void runLoggingFailure(Runnable job) {
+        try {
+            job.run();
+        } catch (RuntimeException failure) {
+            LoggerFactory.getLogger(Cores.class).warn("A background job failed", failure);
+        }
+    }
+
+    private static boolean offer(ThreadPoolExecutor executor, Runnable job) {
+        try {
+            executor.execute(job);
+            return true;
+        } catch (RejectedExecutionException full) {
+            return false;
+        }
+    }
+
+    private static ThreadPoolExecutor executor(String name, int kept, int most, BlockingQueue<Runnable> queue) {
+        return new ThreadPoolExecutor(kept, most, 60, TimeUnit.SECONDS, queue, job -> Daemons.named(name, job));
+    }
+}

@@ -1,0 +1,62 @@
+package dev.ledgerline.core.runtime;
+
+import dev.ledgerline.api.LedgerlineException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** The real machine. */
+final class SystemPlatform implements Platform {
+    static final SystemPlatform INSTANCE = new SystemPlatform();
+
+    // Generators seeded from the clock can repeat across a fleet that starts all at once.
+    private final SecureRandom random = new SecureRandom();
+
+    private SystemPlatform() {}
+
+    @Override
+    public long nowMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long randomLong() {
+        return random.nextLong();
+    }
+
+    /** Parks, because {@code Thread.sleep} rounds up to whole milliseconds on Java 17. */
+    @Override
+    public void sleep(Duration duration) {
+        long deadline = System.nanoTime() + duration.toNanos();
+        for (long left = duration.toNanos(); left > 0; left = deadline - System.nanoTime()) {
+            LockSupport.parkNanos(left);
+            if (Thread.currentThread().isInterrupted()) {
+                throw LedgerlineException.busy("The work was interrupted while it waited. Try again.");
+            }
+        }
+    }
+
+    @Override
+    public boolean acquire(Semaphore signal, Duration timeout) {
+        try {
+            return signal.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    @Override
+    public Lock newLock() {
+        return new ReentrantLock(true);
+    }
+}

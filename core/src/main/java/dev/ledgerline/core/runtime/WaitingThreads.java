@@ -1,0 +1,60 @@
+package dev.ledgerline.core.runtime;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A bounded number of the platform's threads, which wait for many reads at once. Thread-safe. */
+public final class WaitingThreads {
+    private static final int QUEUED_PER_THREAD = 16;
+
+    private final Platform platform;
+    private final int most;
+    private final Queue<Runnable> queue = new ArrayDeque<>();
+    private int running;
+
+    public WaitingThreads(Platform platform, int most) {
+        this.platform = platform;
+        this.most = most;
+    }
+
+    /** Runs a job in the caller's {@link IoClass} some time later, or not at all if the threads are far behind. */
+    public void offer(Runnable job) {
+        IoClass ioClass = IoClass.current();
+        synchronized (this) {
+            if (queue.size() >= QUEUED_PER_THREAD * most) {
+                return;
+            }
+            queue.add(() -> ioClass.run(job));
+            if (running == most) {
+                return;
+            }
+            running++;
+        }
+        platform.start(this::serve);
+    }
+
+    /** Runs {@code job} for each index, and waits. The caller takes part, so that a few never wait behind another's hundreds. */
+    public void forEach(int count, IntConsumer job) {
+        if (count == 0) {
+            return;
+        }
+        Loop loop = new Loop(count, job);
+        for (int helper = 1; helper < Math.min(count, most); helper++) {
+            offer(Trace.carry(loop::runRemaining));
+        }
+        loop.complete(platform);
+    }
+
+    private void serve() {
+        for (Runnable job = next(); job != null; job = next()) {
+            PooledCores.runLoggingFailure(job);
+        }
+    }
+
+    private synchronized @Nullable Runnable next() {
+        running -= queue.isEmpty() ? 1 : 0;
+        return queue.poll();
+    }
+}

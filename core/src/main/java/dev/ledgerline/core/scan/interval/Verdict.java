@@ -1,9 +1,0 @@
-package dev.ledgerline.core.scan.interval;
-
-/** What a zone's bounds say of the files in it. */
-public enum Verdict {
-    NONE,
-    /** The bounds do not decide. */
-    SOME,
-    ALL
-}

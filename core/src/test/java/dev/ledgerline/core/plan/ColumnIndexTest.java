@@ -1,0 +1,382 @@
+package dev.ledgerline.core.plan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.memory.Reservation;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.LocalDisk;
+import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.TestResources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class ColumnIndexTest {
+    private static final long NEEDLE = 41_000_000;
+
+    @TempDir
+    Path localDir;
+
+    private static ScatteredRun add(PlannerFixture fixture, int rows) {
+        ScatteredRun run = ScatteredRun.write(fixture.runs, rows, fixture.files.size());
+        fixture.files.add(run.run());
+        return run;
+    }
+
+    private static void holdFiles(PlannerFixture fixture) {
+        fixture.resources
+                .disk()
+                .hold(
+                        "live",
+                        fixture.files.stream()
+                                .map(run -> run.run().ref().id().toString())
+                                .collect(Collectors.toSet()));
+    }
+
+    private static RoaringBitmap select(PlannerFixture fixture, String sql) {
+        return fixture.planner.select(fixture.files, fixture.where(sql)).get(0);
+    }
+
+    @Test
+    void aColumnsSecondUseReadsAFewPagesAndNoBlocks() {
+        // So little memory that each section is ordered in several batches.
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE, TestResources.create(110L << 20))) {
+            ScatteredRun run = add(fixture, 1_200_000);
+            for (String sql : List.of("id = " + NEEDLE, "url = '" + ScatteredRun.url(NEEDLE) + "'")) {
+                assertThat(select(fixture, sql)).isEqualTo(run.rowsOverlapping(NEEDLE, NEEDLE));
+                fixture.awaitIndexes();
+
+                Explanation.Term term = fixture.explain(sql).terms().get(0);
+                assertThat(term.indexesUsed()).isEqualTo(2);
+                assertThat(term.blocksRead()).isZero();
+                assertThat(term.indexPagesRead()).as("of 9,400").isLessThan(150);
+            }
+            Random random = new Random(1);
+            for (long width = 1; width < ScatteredRun.IDS; width *= 3) {
+                long from = random.nextLong(ScatteredRun.IDS - width);
+                RoaringBitmap expected = run.rowsOverlapping(from, from + width);
+                assertThat(select(fixture, "id BETWEEN %d AND %d".formatted(from, from + width)))
+                        .isEqualTo(expected);
+                assertThat(select(
+                                fixture,
+                                "url BETWEEN '%s' AND '%s'"
+                                        .formatted(ScatteredRun.url(from), ScatteredRun.url(from + width))))
+                        .isEqualTo(expected);
+            }
+        }
+    }
+
+    @Test
+    void anIndexBuiltInLittleMemoryIsAsExactAndNearlyAsQuick() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE, TestResources.inline(64L << 20))) {
+            ScatteredRun run = add(fixture, 1_000_000);
+            MemoryBudget budget = fixture.resources.memory();
+            try (Reservation unused = budget.reserve(Use.PLAN, "others", budget.limitBytes(Use.PLAN) - (2 << 20))) {
+                fixture.explain("id = " + NEEDLE);
+                fixture.explain("url = '" + ScatteredRun.url(NEEDLE) + "'");
+            }
+            Random random = new Random(4);
+            for (int i = 0; i < 40; i++) {
+                long id = random.nextLong(ScatteredRun.IDS);
+                String sql = i % 2 == 0 ? "id = " + id : "url = '" + ScatteredRun.url(id) + "'";
+
+                assertThat(select(fixture, sql)).isEqualTo(run.rowsOverlapping(id, id));
+                assertThat(fixture.explain(sql).terms().get(0).indexPagesRead()).isBetween(1L, 40L);
+            }
+            assertThat(select(fixture, "id >= 0 AND url >= '0'").getCardinality())
+                    .isEqualTo(1_000_000);
+            assertThat(select(fixture, "id <= 4000000")).isEqualTo(run.rowsOverlapping(0, 4_000_000));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anIndexInUseIsNotEvictedForOneThatLeavesNoRoomForBoth(boolean held) {
+        try (PlannerFixture fixture =
+                new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, 5 << 20))) {
+            ScatteredRun run = add(fixture, 300_000);
+            if (held) {
+                holdFiles(fixture);
+            }
+            fixture.explain("id = " + NEEDLE);
+            fixture.awaitIndexes();
+
+            assertThat(select(fixture, "url = '" + ScatteredRun.url(NEEDLE) + "'"))
+                    .isEqualTo(run.rowsOverlapping(NEEDLE, NEEDLE));
+            fixture.awaitIndexes();
+
+            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).blocksRead())
+                    .isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theIndexOfARetiredRunMakesRoomForThatOfItsSuccessor(boolean prepared) {
+        try (PlannerFixture fixture =
+                new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, 5 << 20))) {
+            add(fixture, 300_000);
+            fixture.explain("id = " + NEEDLE);
+            fixture.awaitIndexes();
+            ScatteredRun successor = ScatteredRun.write(fixture.runs, 300_000, 9);
+
+            if (prepared) {
+                fixture.planner.prepare(successor.run().run(), fixture.files);
+            }
+            fixture.files.set(0, successor.run());
+            holdFiles(fixture);
+            if (!prepared) {
+                fixture.explain("id = " + NEEDLE);
+                fixture.awaitIndexes();
+            }
+
+            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).blocksRead())
+                    .isZero();
+            assertThat(select(fixture, "id = " + NEEDLE)).isEqualTo(successor.rowsOverlapping(NEEDLE, NEEDLE));
+        }
+    }
+
+    @Test
+    void tenThousandValuesFindTheSameFilesWithAndWithoutTheIndex() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
+            ScatteredRun run = add(fixture, 50_000);
+            long[] ids = new Random(2).longs(10_000, 0, ScatteredRun.IDS).toArray();
+            RoaringBitmap expected = new RoaringBitmap();
+            Arrays.stream(ids).forEach(id -> expected.or(run.rowsOverlapping(id, id)));
+            String numbers =
+                    Arrays.stream(ids).mapToObj(Long::toString).collect(Collectors.joining(",", "id IN (", ")"));
+            String texts = Arrays.stream(ids)
+                    .mapToObj(ScatteredRun::url)
+                    .collect(Collectors.joining("','", "url IN ('", "')"));
+            String chain = Arrays.stream(ids).mapToObj(id -> "id = " + id).collect(Collectors.joining(" OR "));
+
+            for (String sql : List.of(numbers, texts, chain, numbers, texts)) {
+                assertThat(select(fixture, sql)).isEqualTo(expected);
+                fixture.awaitIndexes();
+            }
+        }
+    }
+
+    @ParameterizedTest(name = "with a spill cap of {0}")
+    @ValueSource(longs = {1 << 30, 1 << 20})
+    void aCrowdOfPlansOnANewColumnIsAnsweredWhetherOrNotTheIndexFits(long cap) {
+        try (PlannerFixture fixture =
+                new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, cap))) {
+            ScatteredRun run = add(fixture, 400_000);
+            PlanFormat format = PlanFormat.jsonLines(fixture.table, 1, false);
+
+            fixture.resources.cores().forEachBlocking(32, i -> {
+                long id = i * 3_000_000L;
+                byte[] reply = PlannerFixture.joined(fixture.chunks("url = '" + ScatteredRun.url(id) + "'", format));
+                assertThat(reply)
+                        .asString(UTF_8)
+                        .endsWith(":" + run.rowsOverlapping(id, id).getCardinality() + "}}\n");
+            });
+        }
+    }
+
+    @Test
+    void aPostponedPlanIsToldWhenItsIndexIsThereAndThenReadsNoBlocks() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
+            ScatteredRun run = add(fixture, 400_000);
+            PlanFormat format = PlanFormat.jsonLines(fixture.table, 1, false);
+            String sql = "id = " + NEEDLE;
+            CountDownLatch release = fixture.occupyCores();
+            fixture.crowdInOn(sql);
+
+            IndexPending pending;
+            try (Scan scan = fixture.planner.scan(fixture.files, fixture.where(sql), KeyRange.ALL, format)) {
+                scan.allowPostponing();
+                pending = catchThrowableOfType(IndexPending.class, scan::next);
+            }
+            assertThat(pending.built()).isNotDone();
+            release.countDown();
+            pending.built().join();
+            fixture.awaitIndexes();
+
+            assertThat(fixture.explain(sql).terms().get(0).blocksRead()).isZero();
+            assertThat(select(fixture, sql)).isEqualTo(run.rowsOverlapping(NEEDLE, NEEDLE));
+            assertThat(fixture.resources.memory().usedBytes(Use.PLAN)).isZero();
+        }
+    }
+
+    @Test
+    void aTermIsTestedOnTheFewRowsThatAnotherLeft() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
+            ScatteredRun run = add(fixture, 100_000);
+            Random random = new Random(3);
+            for (int i = 0; i < 60; i++) {
+                long from = random.nextLong(ScatteredRun.IDS / 2);
+                long to = from + random.nextLong((ScatteredRun.IDS / 10) >> random.nextInt(12));
+                long cut = random.nextLong(from, to + 1);
+                RoaringBitmap expected = RoaringBitmap.and(
+                        run.rowsOverlapping(from, to), run.rowsOverlapping(cut, ScatteredRun.IDS - 1));
+                String sql = i % 2 == 0
+                        ? "id BETWEEN %d AND %d AND url >= '%s'".formatted(from, to, ScatteredRun.url(cut))
+                        : "url BETWEEN '%s' AND '%s' AND id >= %d"
+                                .formatted(ScatteredRun.url(from), ScatteredRun.url(to), cut);
+
+                assertThat(select(fixture, sql)).as(sql).isEqualTo(expected);
+            }
+        }
+    }
+
+    @Test
+    void thousandsOfBroadAlternativesAreJudgedOneByOne() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
+            ScatteredRun run = add(fixture, 100_000);
+            String sql = IntStream.range(0, 2_000)
+                    .mapToObj(i -> "(id >= %d AND url IS NOT NULL)".formatted(NEEDLE + i))
+                    .collect(Collectors.joining(" OR ", "id < 90000000 AND (", ")"));
+
+            assertThat(select(fixture, sql)).isEqualTo(run.rowsOverlapping(NEEDLE, 89_999_999));
+        }
+    }
+
+    @Test
+    void aPreparedRunIsIndexedBeforeItsFirstPlan() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
+            add(fixture, 10_000);
+            fixture.explain("id = " + NEEDLE);
+            fixture.awaitIndexes();
+            MaskedRun compacted = ScatteredRun.write(fixture.runs, 20_000, 9).run();
+
+            fixture.planner.prepare(compacted.run(), fixture.files);
+
+            fixture.files.set(0, compacted);
+            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).blocksRead())
+                    .isZero();
+            assertThat(fixture.explain("url LIKE '1/%'").terms().get(0).indexesUsed())
+                    .as("never asked for")
+                    .isZero();
+        }
+    }
+
+    @Test
+    void anIndexThatDoesNotFitTheSpillCapIsDoneWithout() {
+        long cap = 1 << 20;
+        try (PlannerFixture fixture =
+                new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, cap))) {
+            ScatteredRun run = add(fixture, 300_000);
+            for (int i = 0; i < 3; i++) {
+                assertThat(select(fixture, "id = " + NEEDLE)).isEqualTo(run.rowsOverlapping(NEEDLE, NEEDLE));
+                fixture.awaitIndexes();
+            }
+            assertThat(fixture.resources.disk().cacheBytes()).isZero();
+        }
+    }
+
+    @Test
+    void anIndexThatFoundNoMemoryIsBuiltOnTheNextUse() {
+        try (PlannerFixture fixture =
+                new PlannerFixture(ScatteredRun.TABLE, TestResources.inline(PlannerFixture.HEAP_BYTES))) {
+            add(fixture, 20_000);
+            MemoryBudget budget = fixture.resources.memory();
+            try (Reservation unused = budget.reserve(Use.PLAN, "other plans", budget.limitBytes(Use.PLAN));
+                    Reservation unusedToo =
+                            budget.reserve(Use.MAINTENANCE, "compaction", budget.shareBytes(Use.MAINTENANCE))) {
+                fixture.explain("id = " + NEEDLE);
+            }
+
+            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).indexesUsed())
+                    .isZero();
+            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).indexesUsed())
+                    .isOne();
+        }
+    }
+
+    @Test
+    void plansThatHoldAllTheirMemoryDoNotStopAnIndexBeingBuilt() {
+        try (PlannerFixture fixture =
+                new PlannerFixture(ScatteredRun.TABLE, TestResources.inline(PlannerFixture.HEAP_BYTES))) {
+            add(fixture, 20_000);
+            MemoryBudget budget = fixture.resources.memory();
+            try (Reservation unused = budget.reserve(Use.PLAN, "other plans", budget.limitBytes(Use.PLAN))) {
+                fixture.explain("id = " + NEEDLE);
+            }
+
+            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).indexesUsed())
+                    .isOne();
+        }
+    }
+
+    @Test
+    void anIndexOutlivesItsProcess() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
+            add(fixture, 20_000);
+            Condition needle = fixture.where("id = " + NEEDLE);
+            inNewProcess(planner -> planner.explain(fixture.files, needle));
+
+            inNewProcess(planner -> assertThat(planner.explain(fixture.files, needle)
+                            .terms()
+                            .get(0)
+                            .blocksRead())
+                    .isZero());
+        }
+    }
+
+    @Test
+    void damageAnywhereInAnIndexChangesNoAnswer() throws IOException {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
+            ScatteredRun run = add(fixture, 3_000);
+            Condition most = fixture.where("id BETWEEN 1000000 AND 45000000");
+            Consumer<Planner> check =
+                    planner -> assertThat(planner.select(fixture.files, most).get(0))
+                            .isEqualTo(run.rowsOverlapping(1_000_000, 45_000_000));
+            inNewProcess(check);
+            inNewProcess(planner -> assertThat(
+                            planner.explain(fixture.files, most).terms().get(0).indexesUsed())
+                    .isOne());
+            byte[] sound = Files.readAllBytes(indexFile());
+            IntStream everywhere = IntStream.iterate(0, at -> at < sound.length, at -> at + 211);
+
+            for (int at : IntStream.concat(everywhere, IntStream.range(sound.length - 50, sound.length))
+                    .toArray()) {
+                byte[] flipped = sound.clone();
+                flipped[at] ^= 0x10;
+                for (byte[] damaged : List.of(flipped, Arrays.copyOf(sound, at))) {
+                    Files.write(indexFile(), damaged);
+                    inNewProcess(check);
+                }
+            }
+            assertThat(indexFile()).as("built again").hasBinaryContent(sound);
+        }
+    }
+
+    private Path indexFile() throws IOException {
+        try (Stream<Path> files = Files.walk(localDir)) {
+            return files.filter(file -> file.getFileName().toString().contains("+index"))
+                    .findAny()
+                    .orElseThrow();
+        }
+    }
+
+    /** Without threads, so that an index is built by the time the plan that lacked it ends. */
+    private void inNewProcess(Consumer<Planner> work) {
+        LocalDisk disk = LocalDisk.open(localDir, 1 << 30);
+        try (Resources resources = Resources.of(Platform.system(), Cores.inline(), PlannerFixture.HEAP_BYTES, disk);
+                Planner planner = new Planner(resources)) {
+            work.accept(planner);
+        }
+    }
+}

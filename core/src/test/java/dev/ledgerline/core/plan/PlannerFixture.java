@@ -1,0 +1,158 @@
+package dev.ledgerline.core.plan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.condition.Rule;
+import dev.ledgerline.core.index.Indexer;
+import dev.ledgerline.core.index.Section;
+import dev.ledgerline.core.interval.FacetStreams;
+import dev.ledgerline.core.interval.Filter;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.run.Duplicates;
+import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunMerger;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.TestResources;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** A planner over runs in memory. Closing it fails the test on leaked memory. */
+final class PlannerFixture implements AutoCloseable {
+    static final long HEAP_BYTES = 256L << 20;
+
+    final TableDefinition table;
+    final MemoryStore store = new MemoryStore();
+    final Resources resources;
+    final Runs runs;
+    final Planner planner;
+    final List<MaskedRun> files = new ArrayList<>();
+    private final TestResources owner;
+
+    PlannerFixture(TableDefinition table, TestResources owner) {
+        this.table = table;
+        this.owner = owner;
+        this.resources = owner.resources();
+        this.runs = new Runs(store, resources);
+        this.planner = new Planner(resources);
+    }
+
+    PlannerFixture(TableDefinition table) {
+        this(table, TestResources.create(HEAP_BYTES));
+    }
+
+    /** Each column is a name, a space and a type. */
+    static TableDefinition table(List<String> partitionBy, String... columns) {
+        return TableDefinition.of(
+                Stream.of(columns)
+                        .map(column -> Field.of(
+                                column.substring(0, column.lastIndexOf(' ')),
+                                DataType.parse(column.substring(column.lastIndexOf(' ') + 1))))
+                        .toList(),
+                partitionBy);
+    }
+
+    Run write(Stream<String> actions) {
+        try (ChangeBuilder change = new ChangeBuilder(table, runs, 1, resources)) {
+            actions.map(line -> line.getBytes(UTF_8)).forEach(line -> change.feed(line, 0, line.length));
+            return runs.open(change.finish().adds().get(0));
+        }
+    }
+
+    void add(Stream<String> actions) {
+        files.add(MaskedRun.whole(write(actions)));
+    }
+
+    /** Merges all runs into one. */
+    void compact() {
+        RunRef merged = RunMerger.merge(files, runs, 1, 0, Duplicates.REFUSE, Use.MAINTENANCE, Cores.Priority.BULK);
+        files.clear();
+        files.add(MaskedRun.whole(runs.open(merged)));
+    }
+
+    Condition where(String sql) {
+        return Condition.parse(sql, table);
+    }
+
+    /** The planned paths, sorted. */
+    List<String> plan(String sql) {
+        return plan(sql, KeyRange.ALL);
+    }
+
+    List<String> plan(String sql, KeyRange range) {
+        List<String> paths = Collections.synchronizedList(new ArrayList<>());
+        planner.forEach(files, where(sql), range, selection -> {
+            for (EntryCursor entry = selection.run().entries(selection.rows()); entry.advance(); ) {
+                paths.add(entry.path());
+            }
+        });
+        return paths.stream().sorted().toList();
+    }
+
+    Explanation explain(String sql) {
+        return planner.explain(files, where(sql));
+    }
+
+    List<byte[]> chunks(String sql, PlanFormat format) {
+        List<byte[]> chunks = new ArrayList<>();
+        try (Scan scan = planner.scan(files, where(sql), KeyRange.ALL, format)) {
+            for (ByteBuffer chunk = scan.next(); chunk != null; chunk = scan.next()) {
+                chunks.add(new byte[chunk.remaining()]);
+                chunk.get(chunks.get(chunks.size() - 1));
+            }
+        }
+        return chunks;
+    }
+
+    static byte[] joined(List<byte[]> chunks) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        chunks.forEach(bytes::writeBytes);
+        return bytes.toByteArray();
+    }
+
+    /** Keeps the pool, and so the index builders, from working until the latch is counted down. */
+    CountDownLatch occupyCores() {
+        CountDownLatch release = new CountDownLatch(1);
+        for (int i = 0; i < resources.cores().count(); i++) {
+            var unused = resources.cores().submit(Cores.Priority.URGENT, () -> release.await(1, TimeUnit.MINUTES));
+        }
+        return release;
+    }
+
+    /** Leaves things as a pile-up of plans with this condition of one term would. */
+    void crowdInOn(String sql) {
+        FacetStreams streams = Filter.of((Rule.Term) where(sql).rule()).streams();
+        Indexer indexer = planner.context.indexer;
+        files.forEach(run -> indexer.requestAll(streams, Section.of(run.run())));
+        var unused = indexer.hurry(streams);
+    }
+
+    void awaitIndexes() {
+        while (planner.isIndexing()) {
+            resources.platform().sleep(Duration.ofMillis(2));
+        }
+    }
+
+    @Override
+    public void close() {
+        planner.close();
+        owner.close();
+    }
+}

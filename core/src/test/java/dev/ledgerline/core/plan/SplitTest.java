@@ -1,0 +1,59 @@
+package dev.ledgerline.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SplitTest {
+    private final PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE);
+
+    @AfterEach
+    void close() {
+        fixture.close();
+    }
+
+    private void addRuns(int... sizes) {
+        for (int rows : sizes) {
+            fixture.files.add(
+                    ScatteredRun.write(fixture.runs, rows, fixture.files.size()).run());
+        }
+    }
+
+    @ParameterizedTest(name = "{0} in {1}")
+    @CsvSource({"id < 50000000, 1", "id < 50000000, 7", "TRUE, 300", "id = 5000000, 300", "FALSE, 3"})
+    void rangesAreDisjointCoverThePlanAndAreAboutEqual(String where, int count) {
+        addRuns(150_000, 70_000, 9_000, 10, 1);
+        List<String> whole = fixture.plan(where);
+
+        Splits splits = fixture.planner.split(fixture.files, fixture.where(where), count);
+
+        assertThat(splits.files()).isEqualTo(whole.size());
+        assertThat(splits.ranges()).hasSize(count);
+        List<String> pieces = new ArrayList<>();
+        for (KeyRange range : splits.ranges()) {
+            List<String> piece = fixture.plan(where, range);
+            assertThat(piece.size()).isLessThanOrEqualTo(1 + whole.size() * 11 / 10 / count);
+            pieces.addAll(piece);
+        }
+        assertThat(pieces.equals(whole)).isTrue();
+    }
+
+    @Test
+    void theNumberOfRangesFollowsThePlansSize() {
+        addRuns(9_000, 1_001);
+
+        assertThat(fixture.planner
+                        .splitEvery(fixture.files, fixture.where(null), 1_000)
+                        .ranges())
+                .hasSize(11);
+        assertThat(fixture.planner
+                        .splitEvery(fixture.files, fixture.where("FALSE"), 1_000)
+                        .ranges())
+                .containsExactly(KeyRange.ALL);
+    }
+}
