@@ -24,6 +24,7 @@ and its serial turn must take under 0.5 ms. With 600 writers that each wait for 
 | and steps 5 and 6; profiler on | 1,710 | 345 | 160 | 1,042 |
 | and step 7; no profiler | 2,328 | 255 | 106 | 874 |
 | the same, hashed layout | 2,324 | 254 | 102 | 880 |
+| flat layout, with the final order of turns (below) | 2,358 | | | 876 |
 
 There was time for few runs, so the steps were not timed one by one. The rows without the profiler also gain what the profiler cost, and a
 change to the hedging of the log's writes that came in between. The profiles tell the steps apart:
