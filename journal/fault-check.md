@@ -391,7 +391,7 @@ None broke a promise other than the 3 s, which 47 broke, with up to 35.7 s. Read
 Two things were seen once and left. A delayed copy of a merge's opening seems to have opened it again after it had ended, and such a merge holds `optimize` and `vacuum` back until it expires.
 And an `append` whose note had been backdated failed with a message about `_staging/`, having written nothing.
 
-On d28654a, five more runs gave no wrong answer; [Checking](../docs/checking.md#results) lists them. Three broke the 3 s, with 4.2 s. So did f932711, with 3.7 s, given the options and seed of the one on MinIO.
+On d28654a, five more runs gave no wrong answer; [the table below](#the-five-runs-of-d28654a-and-one-at-two-million-files) lists them. Three broke the 3 s, with 4.2 s. So did f932711, with 3.7 s, given the options and seed of the one on MinIO.
 
 ## The long waits at two million files
 
@@ -410,3 +410,51 @@ None of the eight that were judged broke another promise.
 
 The guess had been that plans waited for first indexes. In a profile of the half minute after all three were wiped, building indexes had 17% of the samples, the compilers 15%, and decoding
 statistics for plans that ask for them 26%. A few thousand scattered files touch every block of a table this small.
+
+## The five runs of d28654a, and one at two million files
+
+These are single runs of commit d28654a. The cluster, the store (on tmpfs) and the clients shared ten
+cores, on a machine whose other cores were partly busy. In the last row, each coordinator had four more of its own. In the first two rows, a simulation took one of the ten.
+500 new seeds of the [simulation](../docs/protocols.md#testing-these-arguments) passed on d28654a.
+
+| `check/run local` with | Faults | Requests | Longest wait | Peak memory | Promises kept |
+| --- | --- | --- | --- | --- | --- |
+| `--seconds 150 --partitions` | 27 | 53,942 | 2.1 s | 250 of 256 MiB | all 22 |
+| `--seconds 170 --partitions --minio …` | 23 | 51,789 | **4.2 s** | 247 of 256 MiB | all but the 3 s: 5 of 3,340 waits were longer, all for commits |
+| `--minio … --upgrade-from` release 66d9283 | 3 | 41,615 | 1.6 s | 246 of 256 MiB | all 22 |
+| `--seconds 150 --partitions --files 500000 --spill-cap-mib 256`, sliced | 23 | 52,804 | **4.2 s** | 250 of 256 MiB | all but the 3 s: 2 of 4,734 |
+| `--seconds 170 --partitions --minio … --files 300000 --spill-cap-mib 256`, sliced | 21 | 51,871 | **4.2 s** | 250 of 256 MiB | all but the 3 s: 4 of 3,294 |
+| `--files 2000000 --memory-mib 1024 --spill-cap-mib 512` | 12 | 37,940 | **13.1 s** | 944 of 1,024 MiB | all but the 3 s: 14 of 2,000, mostly plans while two coordinators had just restarted |
+
+"Sliced" is a build in which `Cache.costlyShareBytes` returns 0, so that bitmaps of dead rows are read in slices however small they are.
+
+Below 2M files, the long waits came after the wipe of all three, or around an isolation. This load keeps ten cores fully busy, so the
+backlog of a fault drains slowly: in the second row it reached 1,000 requests.
+With 2M files and everything on ten slow cores, waits have reached 50 s. No run gave a wrong answer
+([journal](#the-long-waits-at-two-million-files)). The margin in 256 MiB is small, and has been seen only over five minutes.
+
+## The runs of 16aa80a
+
+The run on a directory kept every promise, with 255.0 of 256 MiB. The run on MinIO gave no wrong answer, but its
+coordinators peaked at 260, 262 and 264 MiB, and 13 commits waited more than 3 s.
+
+| Waits | Longest | What the logs show |
+| --- | --- | --- |
+| 3, with a deaf sequencer | 3.8 s | It still had the store, and began a new term after 1.3 s. Its successor came at 3.8 s, from the same version. The slowest commit spent 2.8 s in `forward` |
+| 3, with another | 4.0 s | The takeover came after 2.3 s, and the rest was backlog |
+| 3, with a mute sequencer | 6.2 s | The successor took over after 2.1 s, when it was 4 s old, and began two more terms within 5 s. The third coordinator was still working off two earlier faults |
+| 4, which began 1 to 3 s after a fault had ended | 4.0 s | The slowest requests of those seconds were in `queue`, `forward`, `turn` and `processor` |
+
+A shorter run with native memory tracking showed where the memory goes. At the peak there were 316 to 325 threads, where
+the launcher allows for some 200, and half of them were making calls to the store. Beside 91 MiB of heap there were 40
+of class archives, 31 of compiled code, 22 of stacks, 20 of classes and 13 of direct buffers. That run was not judged:
+a worker ended without a message, and the cause was not found.
+
+Each full run below has the options and the seed of the one on MinIO.
+
+| Tried | Result |
+| --- | --- |
+| 76 MiB of heap in place of 91 | The first guess, and wrong. Waits reached 17 s, and all three coordinators ran out of heap within three minutes |
+| class archives that are not relocated, or only the JDK's archive | the same resident size, and 5 MiB more, in a coordinator that had served 30 commits |
+| 48 calls to the store at once in place of 128 | 258 to 261 MiB. 3 of 3,496 waits were over 3 s, the longest 4.4 s |
+| that, with 22 MiB for compiled code and shallower inlining | 252 to 257 MiB, and the JVM warned that the code cache was full. 1 of 3,942 waits was over 3 s, at 3.7 s |
