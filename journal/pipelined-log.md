@@ -40,8 +40,8 @@ The [argument](../docs/protocols.md) was written before the code, and [checked b
 ## Each change's own gain
 
 Each row takes parts out of one build. Real machines, 60M files with 40 columns, three coordinators with warm disks, the
-distant profile, 60 s without a merge. One run each, but two of the first. Every answer was right. The variants are
-settings of `43b0110`'s mechanisms, not designs of their own; the serial log is in `f3ecdf3`.
+distant profile, 60 s without a merge. One run each, but two of the first. Every answer was right. The variants only
+switch parts off or double a request, and were not committed; the serial log is in `f3ecdf3`.
 
 | | small plans, worst p99, ms | commit p50, p99, ms |
 | --- | --- | --- |
@@ -73,7 +73,7 @@ With the merge, in a window of 75 s that weighs it four times as much as the job
 | `cc9ae2a`, with the work on merges and older versions | 176 | 182 | 11.1 | 3.9 |
 | the same on the narrow store | 207 | 84 | 14.6 | 2.8 |
 
-The slowest plans spent their time on disk, processor, send and proof, in that order. Three experiments on the distant store
+The slowest plans spent their time on disk, processor, send and proof. Three experiments on the distant store
 followed that, each on top of the one before.
 
 | | plans p99 | commits p99 |
