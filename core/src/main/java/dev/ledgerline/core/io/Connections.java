@@ -12,20 +12,22 @@ import java.util.concurrent.Semaphore;
  * Thread-safe.
  */
 final class Connections {
-    static final int MOST = 128;
-    static final int MOST_FOR_FOREGROUND = 80;
-    static final int MOST_FOR_BACKGROUND = 48;
-
     private record Waiter(IoClass ioClass, long arrival, Semaphore granted) {}
 
     private final Platform platform;
+    private final int most;
     private final PriorityQueue<Waiter> waiting =
             new PriorityQueue<>(Comparator.comparing(Waiter::ioClass).thenComparingLong(Waiter::arrival));
     private int inFlight;
     private long arrivals;
 
-    Connections(Platform platform) {
+    Connections(Platform platform, int most) {
         this.platform = platform;
+        this.most = most;
+    }
+
+    int most() {
+        return most;
     }
 
     /** Waits for up to the class's deadline. */
@@ -66,11 +68,11 @@ final class Connections {
         return waiting.remove(waiter);
     }
 
-    private static int limitOf(IoClass ioClass) {
+    private int limitOf(IoClass ioClass) {
         return switch (ioClass) {
-            case LOG -> MOST;
-            case FOREGROUND -> MOST_FOR_FOREGROUND;
-            case FILL_AHEAD, UPKEEP -> MOST_FOR_BACKGROUND;
+            case LOG -> most;
+            case FOREGROUND -> most * 5 / 8;
+            case FILL_AHEAD, UPKEEP -> most * 3 / 8;
         };
     }
 }

@@ -26,6 +26,9 @@ public final class IoScheduler {
     /** A larger call is not sent twice. */
     public static final int LARGEST_HEDGED_BYTES = 1 << 20;
 
+    /** The most calls in flight, where memory allows as many threads. */
+    public static final int MOST_CALLS = 128;
+
     /** A smaller call takes its time from the store's latency, not its bandwidth. It is never held back. */
     private static final int SMALL_BYTES = 128 << 10;
 
@@ -58,8 +61,12 @@ public final class IoScheduler {
     private final LongAdder hedges = new LongAdder();
 
     public IoScheduler(Platform platform) {
+        this(platform, MOST_CALLS);
+    }
+
+    public IoScheduler(Platform platform, int mostCalls) {
         this.platform = platform;
-        this.connections = new Connections(platform);
+        this.connections = new Connections(platform, mostCalls);
         this.hedgeBudget = new HedgeBudget(platform, READ_HEDGES_PER_SECOND);
         this.slotHedgeBudget = new HedgeBudget(platform, SLOT_HEDGES_PER_SECOND);
         this.byteBudget = new ByteBudget(platform);
@@ -114,6 +121,11 @@ public final class IoScheduler {
 
     public long hedges() {
         return hedges.sum();
+    }
+
+    /** How many calls may be in flight. */
+    public int mostCalls() {
+        return connections.most();
     }
 
     public int waitingCalls() {

@@ -33,10 +33,11 @@ public final class BlockCache extends ForwardingStore {
         Shared(Resources resources) {
             this.platform = resources.platform();
             this.disk = resources.disk();
-            this.fetchers = new WaitingThreads(platform, 64);
+            int calls = resources.io().mostCalls();
+            this.fetchers = new WaitingThreads(platform, calls / 2);
             this.recent = new RecentObjects(resources);
-            this.foregroundReaders = new WaitingThreads(platform, 16);
-            this.backgroundReaders = new WaitingThreads(platform, 16);
+            this.foregroundReaders = new WaitingThreads(platform, calls / 8);
+            this.backgroundReaders = new WaitingThreads(platform, calls / 8);
             this.objects = Caffeine.newBuilder()
                     .executor(Runnable::run)
                     .maximumSize(resources.cache().capacityBytes() / MEMORY_CACHE_BYTES_PER_OBJECT)

@@ -33,22 +33,38 @@ public record Resources(
 
     private static final long HEAP_BYTES_PER_STORE_THREAD = 5L << 20;
     private static final int MOST_STORE_THREADS = 96;
+    private static final long HEAP_BYTES_PER_CALL = 2L << 20;
+
+    /** Leaves the log room for its slots in flight, their hedges and the reads of the marker. */
+    private static final int FEWEST_CALLS = 48;
+
     private static final int ALWAYS_AFFORDABLE_THREADS = 4;
 
     /** Takes {@code heapBytes} as the part of the heap that is the core's. */
     public static Resources open(long heapBytes, Path localDir, long spillCapBytes) {
         LocalDisk disk = LocalDisk.open(localDir, spillCapBytes);
-        return of(Platform.system(), coresFor(heapBytes), heapBytes, disk);
+        return ofProcess(heapBytes, disk);
     }
 
     /** For tools: spills go to a new temporary directory, which closing removes. */
     public static Resources temporary(long heapBytes, long spillCapBytes) {
         LocalDisk disk = LocalDisk.temporary(spillCapBytes);
-        return of(Platform.system(), coresFor(heapBytes), heapBytes, disk);
+        return ofProcess(heapBytes, disk);
     }
 
     /** Divides a heap between the budget and the cache. */
     public static Resources of(Platform platform, Cores cores, long heapBytes, LocalDisk disk) {
+        return of(platform, cores, heapBytes, disk, new IoScheduler(platform));
+    }
+
+    /** Each call in flight holds a thread, so a small heap allows fewer. */
+    private static Resources ofProcess(long heapBytes, LocalDisk disk) {
+        int calls = (int) Math.min(IoScheduler.MOST_CALLS, Math.max(FEWEST_CALLS, heapBytes / HEAP_BYTES_PER_CALL));
+        Platform platform = Platform.system();
+        return of(platform, coresFor(heapBytes), heapBytes, disk, new IoScheduler(platform, calls));
+    }
+
+    private static Resources of(Platform platform, Cores cores, long heapBytes, LocalDisk disk, IoScheduler io) {
         long counted = heapBytes * COUNTED_PERCENT / 100 - Math.min(FIXED_BYTES, heapBytes / 16);
         long budget = Math.min(counted * 5 / 9, BUFFERS_FIRST_BYTES + counted * 2 / 5);
         Allowance replays = new Allowance("reads of older versions", counted / 8, platform);
@@ -59,7 +75,7 @@ public record Resources(
                 new Cache(counted - budget, platform),
                 replays,
                 disk,
-                new IoScheduler(platform));
+                io);
     }
 
     private static Cores coresFor(long heapBytes) {

@@ -16,4 +16,13 @@ class ResourcesTest {
         assertThat(Resources.threadsFor(16L << 20, 2)).isEqualTo(2);
         assertThat(Resources.threadsFor(512L << 20, 32)).isEqualTo(32);
     }
+
+    @Test
+    void aSmallHeapAllowsFewerCallsToTheStore() {
+        try (Resources small = Resources.temporary(80L << 20, 1 << 20);
+                Resources large = Resources.temporary(400L << 20, 1 << 20)) {
+            assertThat(small.io().mostCalls()).isEqualTo(48);
+            assertThat(large.io().mostCalls()).isEqualTo(128);
+        }
+    }
 }
