@@ -87,6 +87,18 @@ read. Four cores are short during a merge, and the kernel does not know which th
 thread's priority on Linux without a special flag or native code, so the last row is not in the product. Even it misses 80 ms.
 What is left is the plans' own work: hundreds of scattered reads, and 430 KB of JSON over a link of 75 MB a second.
 
+The [whole job](../docs/sizing.md#the-main-job-on-an-object-store) on `16aa80a` meets every target of the distant store but the plans' 107 ms. Its slowest 1% of range plans took
+196 ms: 56 on the processor, 35 for the store, 34 for the disk, 32 for the proof and 21 before the client's hedge. Before the merge their p99 was already 96 ms, so
+the merge is not the only cause. On the narrow store, the slowest plans during the merge mostly waited for the store, whose 200 MB a second the unpaced workers share.
+A second distant run was lost with one of its load machines.
+
+## The cost on a directory
+
+[Timed alternately](../docs/performance.md#against-the-last-release), the directory store became slower. A first comparison at 6M files with 25 s of warm-up had plans' p99 at 67, 77 and 76 ms
+before and 92, 119 and 96 after, and commits' at 53, 42 and 38 against 85, 78 and 68. The most commits a second rose from about 2,400 to 2,800.
+I guessed that more code needed longer to compile. With 60 s of warm-up on four other machines, the plans' p99 was mixed, but the medians, the commits' p99
+and 0.3 more busy cores stayed on every one. Tracing each request's phases, and the merge's look-ups beside its tasks, are suspects. Neither has been measured.
+
 ## Wrong guesses
 
 - **Eight fences everywhere.** Slots never overlap on a directory, so there they only cost time. One does.

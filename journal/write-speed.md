@@ -116,3 +116,26 @@ which the kernel killed another process for memory, had 6.8 s and 17.6 s. Three 
 
 At 2,502 commits a second on 5M files, compaction took 8% of the coordinator's samples and checkpoints 8%. Reading the
 commits took 26%, and looking their paths up 19%. Compaction is not what limits the rate, so its policy stayed.
+
+## Release 0.1 against `66d9283`
+
+The job for 45 s around the merge, and `bench commits --warm-up 45s --duration 20s`. Dated runs alternated; the others ran
+[at once](../docs/benchmarks.md#comparing-two-commits) on the busy machine, so compare only within a row. The newer commit is `681d2d7` for dated paths, `96e8119` for flat ones, and `d09c55f` with that change for hashed ones.
+
+| | layout | `66d9283` | newer |
+| --- | --- | --- | --- |
+| small plans, worst class, p99 in ms | dated | 40, 41, 55 | 47, 41, 71 |
+| | dated, at once (`d09c55f`) | 82, 87 | 53, 57 |
+| | hashed | **213** | **194** |
+| commit, p99 in ms | dated | 19, 28, 25 | 26, 20, 42 |
+| | dated, at once | 30, 49 | 29, 29 |
+| | hashed | **302** | **241** |
+| merge, s | dated | 4.0, 5.4, 5.1 | 4.8, 3.8, 5.7 |
+| | dated, at once | 9.8, **11.4** | 8.9, 9.6 |
+| | hashed | **23.9** | **20.7** |
+| commits a second | dated | 2,136, 2,212, 2,464 | 2,488, 2,432, 2,604 |
+| | flat | **1,107** | **1,254** |
+| | hashed | **1,008** | **1,192** |
+
+The job differs by less than the machine does, and the ceiling for commits is 6 to 18% higher.
+
