@@ -458,3 +458,4 @@ Each full run below has the options and the seed of the one on MinIO.
 | class archives that are not relocated, or only the JDK's archive | the same resident size, and 5 MiB more, in a coordinator that had served 30 commits |
 | 48 calls to the store at once in place of 128 | 258 to 261 MiB. 3 of 3,496 waits were over 3 s, the longest 4.4 s |
 | that, with 22 MiB for compiled code and shallower inlining | 252 to 257 MiB, and the JVM warned that the code cache was full. 1 of 3,942 waits was over 3 s, at 3.7 s |
+| 48 calls, and the block cache's helper threads cut from 96 to 36 (`48c9074`, kept) | 255 MiB, and no wait over 3 s. Another seed had 259 MiB in one coordinator and 3 such waits, so the limit is still not held |

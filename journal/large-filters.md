@@ -36,7 +36,7 @@ The figures above are of the first form, which differs in nothing else. `96e8119
 
 ## Against `66d9283`
 
-[Performance](../docs/performance.md#against-the-last-release) has the runs in 1 GiB. In turn, the newer build's small plans had the higher p99 in all three pairs. But the commits' median rose and fell with the plans' in every run,
+[Another entry](write-speed.md#release-01-against-66d9283) has the runs in 1 GiB. In turn, the newer build's small plans had the higher p99 in all three pairs. But the commits' median rose and fell with the plans' in every run,
 and at once on swapped cores the newer build won both times. So that was taken for the machine.
 
 **In 256 MiB there probably was a regression.** The dated job for 45 s around the merge; p99 of small plans and of commits, in ms:
