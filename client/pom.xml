@@ -20,5 +20,12 @@
       <artifactId>httpcore5</artifactId>
       <version>${httpcore.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.ledgerline</groupId>
+      <artifactId>ledgerline-api</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -81,6 +81,13 @@
       <version>${delta.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.ledgerline</groupId>
+      <artifactId>ledgerline-api</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
