@@ -1,6 +1,7 @@
 package dev.ledgerline.api;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -33,7 +34,7 @@ public final class Json {
 
     public static final int MAX_REQUEST_BYTES = 2 << 20;
 
-    private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+    private static final ObjectMapper MAPPER = JsonMapper.builder(newFactory()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_NESTING)
                             .build())
@@ -60,6 +61,14 @@ public final class Json {
     private static final Pattern PARSER_ADVICE = Pattern.compile("(?s)(: enable `| \\(not recognized as one since).*");
 
     private Json() {}
+
+    /**
+     * Where every reader of users' JSON starts. Jackson would take a few thousand field names that differ only in their
+     * digits for an attack, and refuse them. Its table of names stays bounded without that.
+     */
+    public static JsonFactoryBuilder newFactory() {
+        return new JsonFactoryBuilder().disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW);
+    }
 
     /** Ignores unknown fields, so that older code reads what newer code wrote. Shared: do not reconfigure it. */
     public static ObjectMapper mapper() {

@@ -15,7 +15,7 @@ final class Tokens {
     private static final int LONGEST_NAME = 1024;
 
     /** Bare {@code NaN} and {@code Infinity} are accepted because Python's {@code json} writes them. */
-    static final JsonFactory JSON = JsonFactory.builder()
+    static final JsonFactory JSON = Json.newFactory()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)

@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.store.StoreException;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,8 @@ record Reply(
                 e instanceof NotSequencerException,
                 e instanceof StoreException,
                 e.code(),
-                e.detail(),
+                // It may quote a user's text that has no UTF-8.
+                new String(e.detail().getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8),
                 currentVersion);
     }
 

@@ -61,9 +61,13 @@ public record CommitRequest(
         return KeySearch.hash("merge:" + merge);
     }
 
+    /** Also refuses text that has no UTF-8, as when it was cut in the middle of an emoji. */
     public static void requireShort(String what, @Nullable String text) {
         if (text != null && text.length() > MAX_TEXT_LENGTH) {
             throw LedgerlineException.tooLarge("The " + what + " has more than " + MAX_TEXT_LENGTH + " characters.");
+        }
+        if (text != null && !StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+            throw LedgerlineException.badRequest("The " + what + " holds half a character (an unpaired surrogate).");
         }
     }
 

@@ -3,6 +3,7 @@ package dev.ledgerline.core.envelope;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -14,10 +15,12 @@ import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
@@ -25,15 +28,22 @@ import dev.ledgerline.core.sort.Change;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Records as CBOR maps. Values with an encoding of their own become byte strings. */
 final class Cbor {
-    private static final ObjectMapper MAPPER = CBORMapper.builder()
+    /** Users' names are keys of maps. In a shared table of names they would collide, and fail the parser. */
+    private static final CBORFactory FACTORY = CBORFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .build();
+
+    private static final ObjectMapper MAPPER = CBORMapper.builder(FACTORY)
             .visibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE)
             .defaultPropertyInclusion(
                     JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
@@ -43,16 +53,31 @@ final class Cbor {
 
     private Cbor() {}
 
-    static byte[] write(Object value) {
-        try {
-            return MAPPER.writeValueAsBytes(value);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    static byte[] write(Object value) throws IOException {
+        return MAPPER.writeValueAsBytes(value);
     }
 
     static <T> T read(byte[] bytes, int offset, int length, Class<T> type) throws IOException {
         return MAPPER.readValue(bytes, offset, length, type);
+    }
+
+    /** For a body that is too large to hold. What makes one so is many definitions, so they share their columns. */
+    static <T> T readLarge(InputStream body, Class<T> type) throws IOException {
+        Map<Field, Field> seen = new HashMap<>();
+        SimpleModule sharing = new SimpleModule();
+        addDecoder(sharing, TableDefinition.class, bytes -> {
+            TableDefinition whole = Json.mapper().readValue(bytes, TableDefinition.class);
+            return new TableDefinition(
+                    whole.schema().stream()
+                            .map(column -> seen.computeIfAbsent(column, first -> first))
+                            .toList(),
+                    whole.partitionBy(),
+                    whole.checkpointInterval(),
+                    whole.retention(),
+                    whole.keyRetention(),
+                    whole.root());
+        });
+        return MAPPER.copy().registerModule(sharing).readValue(body, type);
     }
 
     private static SimpleModule byteStrings() {
@@ -96,6 +121,10 @@ final class Cbor {
                 out.writeBinary(bytes.toByteArray());
             }
         });
+        addDecoder(module, type, decoder);
+    }
+
+    private static <T> void addDecoder(SimpleModule module, Class<T> type, Decoder<T> decoder) {
         module.addDeserializer(type, new JsonDeserializer<T>() {
             @Override
             public T deserialize(JsonParser in, DeserializationContext context) throws IOException {

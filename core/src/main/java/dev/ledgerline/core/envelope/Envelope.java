@@ -1,9 +1,12 @@
 package dev.ledgerline.core.envelope;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -56,11 +59,48 @@ public enum Envelope {
                 .orElse(null);
     }
 
+    /** Refuses, as {@code bad_request} or {@code too_large}, what cannot be encoded or what no store would read whole. */
     public byte[] seal(Object value) {
-        byte[] body = Cbor.write(value);
+        byte[] body = encode(value);
+        requireReadable(HEADER_BYTES + (long) body.length + Integer.BYTES);
         ByteBuffer sealed = ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES);
         sealed.putInt(MAGIC).put(tag).put(FORMAT_VERSION).put(body);
         return sealed.putInt(checksum(sealed.array())).array();
+    }
+
+    /** The bytes that {@code value} takes in a body. Refuses one that cannot be encoded, or not be decoded again. */
+    public static <T> int measure(T value, Class<T> type) {
+        byte[] body = encode(value);
+        try {
+            Cbor.read(body, 0, body.length, type);
+        } catch (IOException e) {
+            throw unstorable(e);
+        }
+        return body.length;
+    }
+
+    /** Refuses to make an object of this size if readers would take it for damage. */
+    public static void requireReadable(long bytes) {
+        if (bytes > Store.LARGEST_WHOLE_READ_BYTES) {
+            throw LedgerlineException.tooLarge("This would make an object of " + bytes + " bytes, and at most "
+                    + Store.LARGEST_WHOLE_READ_BYTES + " can be read back. Nothing was written.");
+        }
+    }
+
+    private static byte[] encode(Object value) {
+        try {
+            return Cbor.write(value);
+        } catch (IOException e) {
+            throw unstorable(e);
+        }
+    }
+
+    private static LedgerlineException unstorable(IOException failure) {
+        String problem = failure instanceof JsonProcessingException json ? Json.problemOf(json) : failure.getMessage();
+        return new LedgerlineException(
+                ErrorCode.BAD_REQUEST,
+                "This cannot be stored so that it reads back (" + problem + "). Nothing was written.",
+                failure);
     }
 
     /** Decodes {@code bytes}, or throws a {@link CorruptException} that names {@code objectName}. */
@@ -68,21 +108,62 @@ public enum Envelope {
         if (kindOf(bytes) != this || checksumIn(bytes) != checksum(bytes)) {
             throw new CorruptException(objectName, "its checksum does not match");
         }
-        if (bytes[5] < OLDEST_FORMAT_VERSION || bytes[5] > FORMAT_VERSION) {
+        return decode(
+                objectName,
+                bytes[5],
+                () -> Cbor.read(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES - Integer.BYTES, type));
+    }
+
+    /**
+     * Reads an object in pieces that an earlier release made too large to hold.
+     *
+     * @param refusal what reading it whole gave, which is thrown if its size was not the reason
+     */
+    public <T> T readOversized(Store store, String objectName, Class<T> type, CorruptException refusal) {
+        long size = store.size(objectName);
+        if (size <= Store.LARGEST_WHOLE_READ_BYTES) {
+            throw refusal;
+        }
+        long end = size - Integer.BYTES;
+        byte[] header = new byte[HEADER_BYTES + Integer.BYTES];
+        store.read(objectName, 0, header, 0, header.length);
+        if (kindOf(header) != this) {
+            throw refusal;
+        }
+        byte[] trailer = new byte[Integer.BYTES];
+        store.read(objectName, end, trailer, 0, trailer.length);
+        CRC32C crc = new CRC32C();
+        new StoredBytes(store, objectName, 0, end).addTo(crc);
+        if ((int) crc.getValue() != checksumIn(trailer)) {
+            store.distrust(objectName);
+            throw new CorruptException(objectName, "its checksum does not match");
+        }
+        return decode(
+                objectName,
+                header[5],
+                () -> Cbor.readLarge(new StoredBytes(store, objectName, HEADER_BYTES, end), type));
+    }
+
+    private interface Body<T> {
+        T read() throws IOException;
+    }
+
+    private static <T> T decode(String objectName, byte version, Body<T> body) {
+        if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
             // Not a CorruptException: falling back past an intact object would undo a newer release's work.
             throw new LedgerlineException(
                     ErrorCode.INTERNAL,
-                    objectName + " has format version " + bytes[5] + ", but this release reads only up to version "
+                    objectName + " has format version " + version + ", but this release reads only up to version "
                             + FORMAT_VERSION + ". Upgrade Ledgerline.");
         }
         try {
-            return Objects.requireNonNull(
-                    Cbor.read(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES - Integer.BYTES, type), "it is null");
+            return Objects.requireNonNull(body.read(), "it is null");
         } catch (IOException | RuntimeException e) {
-            // The same holds for a run of a newer format that it names.
+            // Nor is a run of a newer format that it names any damage, or a store that fails meanwhile.
             for (Throwable cause = e; cause != null; cause = cause.getCause()) {
-                if (cause instanceof LedgerlineException newer && newer.code() == ErrorCode.INTERNAL) {
-                    throw newer;
+                if (cause instanceof LedgerlineException other
+                        && (other.code() == ErrorCode.INTERNAL || other instanceof StoreException)) {
+                    throw other;
                 }
             }
             throw new CorruptException(objectName, "it cannot be decoded: " + e.getMessage());
@@ -91,7 +172,12 @@ public enum Envelope {
 
     /** Reads and opens an object, or returns null if it is absent. */
     public <T> @Nullable T read(Store store, String objectName, Class<T> type) {
-        byte[] bytes = store.read(objectName);
+        byte[] bytes;
+        try {
+            bytes = store.read(objectName);
+        } catch (CorruptException e) {
+            return readOversized(store, objectName, type, e);
+        }
         return bytes == null ? null : open(objectName, bytes, type);
     }
 

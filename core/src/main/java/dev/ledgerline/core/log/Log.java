@@ -110,8 +110,15 @@ public final class Log {
         if (cached != null) {
             return cached;
         }
-        byte[] bytes =
-                watched(() -> Optional.ofNullable(store.read(nameOf(number)))).orElse(null);
+        String name = nameOf(number);
+        byte[] bytes;
+        try {
+            bytes = watched(() -> Optional.ofNullable(store.read(name))).orElse(null);
+        } catch (CorruptException e) {
+            // The store has answered, however long the rest takes.
+            unansweredSinceNanos.set(null);
+            return requireNumber(number, Envelope.SLOT.readOversized(store, name, Slot.class, e));
+        }
         return bytes == null ? null : keep ? open(number, bytes) : decode(number, bytes);
     }
 
@@ -121,7 +128,10 @@ public final class Log {
     }
 
     static Slot decode(long number, byte[] bytes) {
-        Slot slot = Envelope.SLOT.open(nameOf(number), bytes, Slot.class);
+        return requireNumber(number, Envelope.SLOT.open(nameOf(number), bytes, Slot.class));
+    }
+
+    private static Slot requireNumber(long number, Slot slot) {
         if (slot.number() != number) {
             throw new CorruptException(nameOf(number), "it holds slot " + slot.number());
         }

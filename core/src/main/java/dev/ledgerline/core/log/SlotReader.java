@@ -102,25 +102,24 @@ public final class SlotReader {
     }
 
     private void fetch(long number, boolean ofAnySize) {
-        byte[] bytes = ofAnySize ? storage.store().read(Log.nameOf(number)) : readIfSmall(Log.nameOf(number));
-        if (bytes != null) {
-            fetched.put(number, bytes);
+        try {
+            byte[] bytes = ofAnySize ? storage.store().read(Log.nameOf(number)) : readIfSmall(Log.nameOf(number));
+            if (bytes != null) {
+                fetched.put(number, bytes);
+            }
+        } catch (CorruptException absentOrOversized) {
+            // The reader finds that out again if it gets this far.
         }
     }
 
     private byte @Nullable [] readIfSmall(String name) {
         AtomicReference<byte @Nullable []> whole = new AtomicReference<>();
-        try {
-            storage.store().stream(name, new Span(0, SMALL_SLOT_BYTES), (offset, piece, length, size) -> {
-                if (size <= SMALL_SLOT_BYTES) {
-                    byte[] bytes = whole.updateAndGet(begun -> begun == null ? new byte[(int) size] : begun);
-                    System.arraycopy(piece, 0, bytes, (int) offset, length);
-                }
-            });
-            return whole.get();
-        } catch (CorruptException absent) {
-            // The reader finds that out again if it gets this far.
-            return null;
-        }
+        storage.store().stream(name, new Span(0, SMALL_SLOT_BYTES), (offset, piece, length, size) -> {
+            if (size <= SMALL_SLOT_BYTES) {
+                byte[] bytes = whole.updateAndGet(begun -> begun == null ? new byte[(int) size] : begun);
+                System.arraycopy(piece, 0, bytes, (int) offset, length);
+            }
+        });
+        return whole.get();
     }
 }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.state.TableState;
@@ -11,6 +12,8 @@ import java.util.List;
 final class Draft {
     private static final int MAX_PROPOSALS = 256;
     private static final long MAX_BYTES = 512 << 10;
+    /** More than a slot takes beside its entries. */
+    private static final long FRAME_BYTES = 1024;
 
     private final Transitions transitions;
     private final TableState base;
@@ -39,16 +42,20 @@ final class Draft {
         return entries.isEmpty();
     }
 
+    /** A proposal whose entries could not be read back from the store is refused here, alone. */
     void decide(Ticket ticket) {
         tickets.add(ticket);
         try {
             ticket.bounced = ticket.mayBounce && !ticket.proposal.isPreparedFor(state);
             List<Entry> decided = ticket.bounced ? List.of() : ticket.proposal.decide(state);
             TableState next = state;
+            long nextBytes = bytes;
             for (Entry entry : decided) {
+                nextBytes += Envelope.measure(entry, Entry.class);
                 next = transitions.apply(next, entry);
-                bytes += entry instanceof Entry.Commit commit ? commit.change().inlineBytes() : 0;
             }
+            Envelope.requireReadable(FRAME_BYTES + nextBytes);
+            bytes = nextBytes;
             entries.addAll(decided);
             state = next;
         } catch (RuntimeException e) {

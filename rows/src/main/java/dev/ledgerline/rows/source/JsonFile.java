@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** JSON objects, one after another or in a list. Numbers keep their digits until their column's type is known. */
 final class JsonFile extends TextFile {
-    private static final JsonFactory FORMAT = JsonFactory.builder()
+    private static final JsonFactory FORMAT = Json.newFactory()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()

@@ -1,6 +1,5 @@
 package dev.ledgerline.server.iceberg;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
@@ -49,7 +48,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
     /** Every further AND or OR is one more level, so filters are deeper than any other JSON here. */
     private static final int MAX_FILTER_NESTING = 500;
 
-    private static final ObjectMapper FILTERS = new ObjectMapper(JsonFactory.builder()
+    private static final ObjectMapper FILTERS = new ObjectMapper(Json.newFactory()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_FILTER_NESTING)
                             .maxTokenCount(Json.MAX_REQUEST_TOKENS)
