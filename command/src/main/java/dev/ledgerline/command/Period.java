@@ -15,6 +15,10 @@ public final class Period implements ITypeConverter<Duration> {
 
     @Override
     public Duration convert(String text) {
+        if (text.strip().matches("[0-9]+M")) {
+            throw new TypeConversionException(
+                    "'" + text + "' could be months or minutes. Write a small m for minutes, or days such as 30d");
+        }
         Matcher period = SHORT.matcher(text.strip().toLowerCase(Locale.ROOT));
         if (period.matches()) {
             long amount = Long.parseLong(period.group(1));

@@ -36,6 +36,12 @@ class ConvertersTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"1M", " 12M", "P1M", "1mo"})
+    void whatMayMeanMonthsIsNoPeriod(String text) {
+        assertThatThrownBy(() -> new Period().convert(text)).hasMessageContaining("onths");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"2026-12-01 08:00:00", "2026-12-01T08:00:00Z", "2026-12-01T09:00:00+01:00"})
     void aTimeIsInUtcUnlessItHasAnOffset(String text) {
         assertThat(new Timestamp().convert(text)).isEqualTo("2026-12-01T08:00:00Z");

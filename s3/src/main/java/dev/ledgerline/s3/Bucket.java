@@ -13,16 +13,14 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
-import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -31,7 +29,6 @@ import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -210,41 +207,36 @@ final class Bucket {
 
     Deleted delete(ObjectIdentifier object) {
         Attempts attempts = new Attempts("delete", location(object.key()), 0);
-        DeleteObjectResponse reply = attempts.run(timeout -> client.deleteObject(delete -> delete.bucket(name)
-                .key(object.key())
-                .versionId(object.versionId())
-                .overrideConfiguration(timeout)));
-        return new Deleted(Boolean.TRUE.equals(reply.deleteMarker()), !attempts.isRetry());
+        boolean marked = attempts.run(timeout -> {
+            try {
+                return Boolean.TRUE.equals(client.deleteObject(delete -> delete.bucket(name)
+                                .key(object.key())
+                                .versionId(object.versionId())
+                                .overrideConfiguration(timeout))
+                        .deleteMarker());
+            } catch (S3Exception refusal) {
+                if (isImpossibleName(refusal)) {
+                    return false;
+                }
+                throw refusal;
+            }
+        });
+        return new Deleted(marked, !attempts.isRetry());
     }
 
     /** Like {@link #delete}, for up to {@link #MOST_KEYS} keys without control characters. */
     Deleted deleteAll(List<ObjectIdentifier> objects) {
+        BatchDelete batch = new BatchDelete(objects);
         // Deleting takes a server far longer than sending the keys does.
         Attempts attempts = new Attempts("delete from", location(), 10L * objects.size() * BYTES_PER_KEY);
-        return attempts.run(timeout -> {
-            DeleteObjectsResponse reply = client.deleteObjects(delete ->
-                    delete.bucket(name).delete(what -> what.objects(objects)).overrideConfiguration(timeout));
-            // The status is 200 even if some keys failed.
-            for (S3Error error : reply.errors()) {
-                if (!"NoSuchVersion".equals(error.code())) {
-                    throw asRefusal(error);
-                }
-            }
-            return new Deleted(
-                    reply.deleted().stream().anyMatch(one -> Boolean.TRUE.equals(one.deleteMarker())),
-                    !attempts.isRetry());
-        });
+        return attempts.run(timeout -> batch.attempt(left -> client.deleteObjects(
+                delete -> delete.bucket(name).delete(what -> what.objects(left)).overrideConfiguration(timeout))));
     }
 
-    private static AwsServiceException asRefusal(S3Error error) {
-        boolean isDenied = List.of("AccessDenied", "InvalidRequest").contains(String.valueOf(error.code()));
-        return S3Exception.builder()
-                .statusCode(isDenied ? 403 : 500)
-                .awsErrorDetails(AwsErrorDetails.builder()
-                        .errorCode(error.code())
-                        .errorMessage(error.toString())
-                        .build())
-                .build();
+    /** Whether the server says that no object can have this key. */
+    static boolean isImpossibleName(S3Exception refusal) {
+        return Stream.of("KeyTooLongError", "XMinioInvalidObjectName", "XMinioInvalidResourceName")
+                .anyMatch(code -> hasCode(refusal, code));
     }
 
     static boolean hasCode(S3Exception refusal, String code) {
@@ -277,12 +269,29 @@ final class Bucket {
                 return Optional.of(
                         client.headObject(head -> head.bucket(name).key(key).overrideConfiguration(timeout)));
             } catch (S3Exception refusal) {
-                if (refusal.statusCode() == 404) {
-                    return Optional.empty();
+                if (refusal.statusCode() != 404 && refusal.statusCode() != 400) {
+                    throw refusal;
                 }
-                throw refusal;
+                requireAbsent(key, timeout);
+                return Optional.empty();
             }
         });
+    }
+
+    /** The answer to a HEAD has no body, so only a GET tells who refuses it, and why. */
+    private void requireAbsent(String key, AwsRequestOverrideConfiguration timeout) {
+        try {
+            client.getObject(
+                    get -> get.bucket(name).key(key).range("bytes=0-0").overrideConfiguration(timeout),
+                    (reply, stream) -> reply);
+        } catch (S3Exception refusal) {
+            if (hasCode(refusal, "NoSuchKey") || isImpossibleName(refusal)) {
+                return;
+            } else if (refusal.statusCode() != 416) {
+                throw refusal;
+            }
+        }
+        throw SdkClientException.create("A HEAD did not find the object, but a GET did.");
     }
 
     /** Has attempts of its own: it may draw the very connection that the server closed after refusing the write. */

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
@@ -22,6 +24,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class Deletions {
     /** A page of versions is sized so that about this many are passed over for each that is wanted. */
     private static final int LISTED_PER_WANTED = 100;
+
+    /** MinIO refuses a listing that names a step of one or two dots, even among spaces. */
+    private static final Pattern REFUSED_STEP = Pattern.compile("(?U)(?<=^|[/\\\\])\\s*\\.\\.?\\s*($|[/\\\\])");
 
     private record Version(String key, String id, boolean isLatest) {}
 
@@ -128,8 +133,11 @@ final class Deletions {
         return ObjectIdentifier.builder().key(key).versionId(versionId).build();
     }
 
+    /** A beginning of the key that a listing may be given. */
     private static String justBefore(String key) {
-        return key.substring(0, key.offsetByCodePoints(key.length(), -1));
+        String shorter = key.substring(0, key.offsetByCodePoints(key.length(), -1));
+        Matcher refused = REFUSED_STEP.matcher(shorter);
+        return refused.find() ? shorter.substring(0, refused.start()) : shorter;
     }
 
     /** No longer than {@link #justBefore} the first, since some servers refuse a marker outside the prefix. */

@@ -212,6 +212,54 @@ class S3FaultTest {
     }
 
     @Test
+    void anAnswerToADeleteThatLeavesKeysOutIsNotBelieved() {
+        for (String body : List.of("", "<DeleteResult><Deleted><Key>store/b</Key></Deleted></DeleteResult>")) {
+            bucket.direct.create("a");
+            relay.script(answer(200, body));
+
+            store.delete(List.of("a", "b"));
+
+            assertThat(bucket.direct.read("a")).isNull();
+        }
+    }
+
+    @Test
+    void onlyTheKeysThatFailedAreSentAgainAndNoneIsLeftInDoubt() {
+        bucket.direct.create("a");
+        bucket.direct.create("b");
+        relay.script(answer(
+                200,
+                "<DeleteResult><Deleted><Key>store/b</Key></Deleted>"
+                        + "<Error><Key>store/a</Key><Code>SlowDown</Code></Error></DeleteResult>"));
+
+        assertThat(store.delete(List.of("a", "b"))).isTrue();
+
+        assertThat(bucket.direct.list("", "", 10)).containsExactly("b");
+    }
+
+    @Test
+    void aKeyThatTheServerCannotHoldCountsAsDeleted() {
+        String refusal =
+                "<DeleteResult><Error><Key>store/a</Key><Code>XMinioInvalidObjectName</Code></Error></DeleteResult>";
+        bucket.direct.create("a");
+        relay.script(answer(200, refusal));
+
+        store.delete(List.of("a"));
+
+        assertThat(bucket.direct.read("a"))
+                .as("what a second attempt would delete")
+                .isNotNull();
+    }
+
+    @Test
+    void aStray404ToAHeadIsNoAbsentObject() {
+        bucket.direct.create("a", text("x"));
+        relay.script(answer(404, ""));
+
+        assertThat(store.size("a")).isOne();
+    }
+
+    @Test
     void aDeleteSaysWhetherAnEarlierAttemptMayStillLand() {
         for (String name : List.of("in a batch", "sent\talone")) {
             assertThat(store.delete(List.of(name))).isTrue();

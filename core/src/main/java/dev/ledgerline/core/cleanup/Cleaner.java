@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,15 +62,17 @@ public final class Cleaner {
         sampleHorizon(state);
         Witnesses.keepOnly(table.storage(), Objects.requireNonNull(state.sequencer()));
         Cleanup before = state.upkeep().cleanup();
-        Optional<RootName> floor = state.exists() ? expiredRoot(state) : rootOfDroppedTable(state);
+        FloorCheck check = new FloorCheck(table, state);
+        Optional<RootName> floor = (state.exists() ? expiredRoots(state) : rootOfDroppedTable(state).stream())
+                .takeWhile(root -> root.slot() > before.floorSlot() && new Holds(table).allow(root.slot()))
+                .filter(check::isSound)
+                .findFirst();
         Cleanup wanted = new Cleanup(
                 horizonSlot,
                 floor.map(RootName::slot).orElse(before.floorSlot()),
                 floor.map(RootName::version).orElse(before.floorVersion()),
                 before.thinnedVersion());
         if (wanted.floorSlot() > before.floorSlot()) {
-            // Its writer may have crashed before the root was synced.
-            floor.ifPresent(table.roots()::makeDurable);
             table.sequencer().submit(draft -> announce(draft, state, wanted));
         }
         Cleanup after = table.head().current().upkeep().cleanup();
@@ -112,8 +116,8 @@ public final class Cleaner {
                 wanted.thinnedVersion())));
     }
 
-    /** The newest good root from which every version that is still needed can be replayed. */
-    private Optional<RootName> expiredRoot(TableState state) {
+    /** The roots from which every version that is still needed can be replayed, newest first. */
+    private Stream<RootName> expiredRoots(TableState state) {
         long needed = state.merges().stream()
                 .mapToLong(Entry.MergeOpened::readVersion)
                 .reduce(table.versions().oldestRetained(state), Math::min);
@@ -125,14 +129,25 @@ public final class Cleaner {
                 .skip(LATER_ROOTS - 1)
                 .findFirst();
         if (needed == 0 || spared.isEmpty()) {
-            return Optional.empty();
+            return Stream.empty();
         }
         return table.roots()
                 .atOrBefore(state.createdSlot(), needed - 1)
                 .takeWhile(root -> root.slot() >= earliestSlot)
                 .filter(root -> root.slot() < spared.get().slot() && !mayBeThinned(root, state) && isReadable(root))
-                .filter(root -> !mayBeAtVoidSlot(root, state))
-                .findFirst();
+                .filter(root -> !mayBeAtVoidSlot(root, state) && wasWrittenBy(needed, root, state));
+    }
+
+    /** A backup of any time since {@code version} was made must have the root, or a later one, to start from. */
+    private boolean wasWrittenBy(long version, RootName root, TableState state) {
+        AtomicBoolean written = new AtomicBoolean();
+        long last = table.versions().slotOf(state, version).number();
+        table.log().readOnce(root.slot() + 1, last).forEachWhile(slot -> {
+            written.set(slot.entries().stream()
+                    .anyMatch(entry -> entry instanceof Entry.Checkpointed logged && logged.slot() >= root.slot()));
+            return !written.get();
+        });
+        return written.get();
     }
 
     /** Searches of the log start at the floor, and would not see the fence below it that makes it void. */

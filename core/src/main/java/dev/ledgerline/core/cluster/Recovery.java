@@ -57,13 +57,16 @@ public final class Recovery {
     public <T> T around(Supplier<T> work) {
         Map<Encounter, Integer> met = new HashMap<>();
         while (true) {
-            TableState before = table.head().peek();
+            TableState before = table.versions().kept(table.head().peek());
             try {
                 return work.get();
             } catch (CorruptException e) {
                 // What is missing may have been cleaned up this moment, which is no damage.
                 TableState now = table.head().current();
-                if (now.firstSlot() != before.firstSlot()) {
+                if (now.firstSlot() <= before.firstSlot()) {
+                    table.versions().giveUpIfUnneeded(e, now);
+                }
+                if (table.versions().kept(now).firstSlot() != before.firstSlot()) {
                     continue;
                 }
                 RunId id = RunId.ofObject(e.objectName());

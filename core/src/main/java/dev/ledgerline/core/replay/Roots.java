@@ -1,6 +1,7 @@
 package dev.ledgerline.core.replay;
 
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
@@ -160,6 +161,14 @@ public final class Roots {
         return upkeep.checkpointSlot() <= head.createdSlot()
                 ? null
                 : new RootName(head.createdSlot(), upkeep.checkpointVersion(), upkeep.checkpointSlot());
+    }
+
+    /** The root of the floor of {@code head}, or null if cleanup has not reached this table. */
+    public static @Nullable RootName floorOf(TableState head) {
+        Cleanup cleanup = head.upkeep().cleanup();
+        return cleanup.floorSlot() <= head.createdSlot()
+                ? null
+                : new RootName(head.createdSlot(), cleanup.floorVersion(), cleanup.floorSlot());
     }
 
     public void delete(List<RootName> names) {

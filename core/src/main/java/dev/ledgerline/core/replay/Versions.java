@@ -15,19 +15,25 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds versions in the log, by number or by time, and knows which of them retention has expired. Thread-safe. */
 public final class Versions {
+    private static final Pattern SLOT_NAME = Pattern.compile("log/\\d{12}/(\\d{12})");
+
     private final Log log;
     private final RetentionClock clock;
+    private final LogStart start;
     private volatile @Nullable Landmark retained;
 
     /** No version of this table from {@code version} on was replaced before {@code timeMillis}. */
     private record Landmark(long createdSlot, long version, long timeMillis) {}
 
-    public Versions(Log log, RetentionClock clock) {
+    public Versions(Log log, Roots roots, RetentionClock clock) {
         this.log = log;
+        this.start = new LogStart(log, roots);
         this.clock = clock;
     }
 
@@ -35,9 +41,22 @@ public final class Versions {
         return clock;
     }
 
+    /** {@code head} with the floor at which its log really begins, as far as this process has found out. */
+    public TableState kept(TableState head) {
+        return start.applyTo(head);
+    }
+
+    /** Has the log begin after the object of {@code loss}, if that is a slot which no retained version needs. */
+    public void giveUpIfUnneeded(CorruptException loss, TableState head) {
+        Matcher slot = SLOT_NAME.matcher(loss.objectName());
+        if (head.exists() && slot.matches()) {
+            start.movePast(Long.parseLong(slot.group(1)), head, cutoffMillis(head));
+        }
+    }
+
     /** A version expires when it has been out of date for the whole retention period. The newest never does. */
     public void requireRetained(TableState head, long version) {
-        requireReplayable(head, version);
+        requireReplayable(kept(head), version);
         if (version < head.version() && hasExpired(head, version)) {
             throw expired("Version " + version, head);
         }
@@ -79,7 +98,7 @@ public final class Versions {
     }
 
     public long oldestRetained(TableState head) {
-        return Math.max(head.oldestVersion(), newestAt(head, cutoffMillis(head) - 1));
+        return Math.max(kept(head).oldestVersion(), newestAt(head, cutoffMillis(head) - 1));
     }
 
     /** The version that was newest at {@code time}. */
@@ -90,14 +109,19 @@ public final class Versions {
         if (version >= 0) {
             return version;
         }
-        throw head.firstSlot() > head.createdSlot()
+        throw kept(head).firstSlot() > head.createdSlot()
                 ? expired("The table as of " + time, head)
                 : LedgerlineException.notFound("The table did not exist at " + time + ".");
     }
 
     /** The slot that holds {@code version}, which must not have been cleaned up. */
     public Slot slotOf(TableState head, long version) {
-        return log.require(log.search(head.firstSlot(), head.slot(), Slot::version, version));
+        TableState kept = kept(head);
+        if (kept.firstSlot() > head.firstSlot()
+                && version <= kept.upkeep().cleanup().floorVersion()) {
+            throw expired("Version " + version, head);
+        }
+        return log.require(log.search(kept.firstSlot(), head.slot(), Slot::version, version));
     }
 
     /** Hands over the commits after version {@code after}, up to version {@code last}, in order. */
@@ -136,7 +160,7 @@ public final class Versions {
 
     /** Returns -1 if the log begins later. */
     private long newestAt(TableState head, long timeMillis) {
-        long first = head.firstSlot();
+        long first = kept(head).firstSlot();
         long later = log.search(first, head.slot(), Slot::timeMillis, timeMillis + 1);
         if (later > head.slot()) {
             return head.version();

@@ -146,6 +146,14 @@ public final class Runs {
         }
     }
 
+    /** For verifying a stored run. A file that was deleted or replaced stays readable through an open descriptor. */
+    public Run reopen(RunRef ref) {
+        if (!store.isRemote()) {
+            ref.objectNames().forEach(store::distrust);
+        }
+        return open(ref);
+    }
+
     public static boolean isSmall(RunRef ref) {
         return ref.parts() == 1 && ref.bytes() <= SMALL_RUN_BYTES;
     }

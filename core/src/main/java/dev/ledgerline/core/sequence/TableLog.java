@@ -38,7 +38,7 @@ public record TableLog(
         History history = new History(storage, log, roots);
         Leadership leadership = new Leadership();
         Head head = new Head(storage, log, history, leadership);
-        Versions versions = new Versions(log, new RetentionClock(storage.store(), resources.platform()));
+        Versions versions = new Versions(log, roots, new RetentionClock(storage.store(), resources.platform()));
         return new TableLog(
                 name,
                 storage,
@@ -106,7 +106,7 @@ public record TableLog(
 
     /** Runs {@code work} on that state, whose memory stays counted meanwhile. */
     public <T> T at(TableState newest, long version, Function<TableState, T> work) {
-        Versions.requireReplayable(newest, version);
+        Versions.requireReplayable(versions.kept(newest), version);
         return version == newest.version() ? work.apply(newest) : history.at(newest, version, work);
     }
 

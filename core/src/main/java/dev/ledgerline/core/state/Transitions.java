@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies entries to states. Stateless and thread-safe.
@@ -91,10 +92,10 @@ public final class Transitions {
             return state.withSequencer(null);
         } else if (entry instanceof Entry.Created created) {
             Identity identity = Identity.created(state.identity(), created, state.slot());
-            return emptied(state, 0, created.timeMillis(), identity, upkeep.forNewTable(state.slot()));
+            return emptied(state, created.key(), 0, created.timeMillis(), identity, upkeep.forNewTable(state.slot()));
         } else if (entry instanceof Entry.Dropped dropped) {
             Identity identity = state.requireIdentity().after(dropped);
-            return emptied(state, state.version(), state.timeMillis(), identity, upkeep);
+            return emptied(state, dropped.key(), state.version(), state.timeMillis(), identity, upkeep);
         } else if (entry instanceof Entry.EpochSkipped skipped) {
             Layout layout = state.layout();
             return state.withLayout(
@@ -124,15 +125,18 @@ public final class Transitions {
     }
 
     private static TableState emptied(
-            TableState state, long version, long timeMillis, Identity identity, Upkeep upkeep) {
+            TableState state, @Nullable String key, long version, long timeMillis, Identity identity, Upkeep upkeep) {
         return new TableState(
                 state.slot(),
                 version,
                 timeMillis,
                 state.sequencer(),
                 identity,
-                // The next table has the same folder, in which a vacuum may still be deleting.
-                Layout.EMPTY.withClaims(state.layout().claims()),
+                // The next table has the same folder, in which a vacuum may still be deleting. Format 1, which
+                // has no key here, let it commit those paths.
+                key == null
+                        ? Layout.EMPTY
+                        : Layout.EMPTY.withClaims(state.layout().claims()),
                 List.of(),
                 Map.of(),
                 upkeep);

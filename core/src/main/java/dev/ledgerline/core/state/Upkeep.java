@@ -56,7 +56,7 @@ public record Upkeep(
         return new Upkeep(0, slot, unthinned, 0, repairedSlot, damaged, divergedSlot);
     }
 
-    Upkeep announced(Cleanup next) {
+    public Upkeep announced(Cleanup next) {
         return new Upkeep(
                 checkpointVersion, checkpointSlot, next, vacuumedVersion, repairedSlot, damaged, divergedSlot);
     }

@@ -2,6 +2,7 @@ package dev.ledgerline.core.store;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import java.nio.file.AccessDeniedException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +41,11 @@ public final class StoreException extends LedgerlineException {
                 location + " was deleted while it was being created, so its writer is unknown. Try again.");
     }
 
-    /** Whether an S3 server has refused this process the right to make the call. */
+    /** Whether the store has refused this process the right to make the call. */
     public boolean isDenied() {
-        return detail().contains("Status Code: 403");
+        return detail().contains("Status Code: 403")
+                || getCause() instanceof AccessDeniedException
+                || detail().contains("Operation not permitted");
     }
 
     /** Whether the store has no room left, or no quota. */

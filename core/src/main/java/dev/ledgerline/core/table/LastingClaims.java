@@ -8,7 +8,7 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
-import java.util.ArrayList;
+import dev.ledgerline.core.vacuum.DeadFiles;
 import java.util.List;
 import java.util.Objects;
 
@@ -20,9 +20,13 @@ record LastingClaims(Storage storage, Router router) {
                 .filter(claim -> claim.status() == Claim.Status.SPENT)
                 .map(Claim::ref)
                 .toList();
-        List<MaskedRun> all = new ArrayList<>(storage.openWhole(spent));
-        all.add(paths);
-        RunRef claim = Objects.requireNonNull(storage.merge(all, state.slot(), Cores.Priority.BULK));
+        RunRef claim;
+        try (DeadFiles deadFiles = new DeadFiles(storage)) {
+            // A claim from format 1 may hold paths that a later table uses.
+            List<MaskedRun> all =
+                    spent.isEmpty() ? List.of(paths) : List.of(deadFiles.unknownAmong(spent, state), paths);
+            claim = Objects.requireNonNull(storage.merge(all, state.slot(), Cores.Priority.BULK));
+        }
         router.send(new Request.MakeClaim(spent.stream().map(RunRef::id).toList(), claim));
         // A claim that has been shared is never dropped.
         router.send(new Request.ShareClaim(claim.id()));

@@ -9,6 +9,7 @@ import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionSchema;
+import dev.ledgerline.core.cleanup.Holds;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
@@ -181,6 +182,7 @@ public final class Table {
         if (dropped == null) {
             String id = state.requireTable(name()).id();
             pin.check(id);
+            new Holds(table).keep(state);
             dropped = Objects.requireNonNull(
                     router.ask(new Request.Drop(hash, id)).tableId());
         }

@@ -12,6 +12,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Cores;
@@ -21,14 +22,19 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.vacuum.DeadFiles;
 import dev.ledgerline.core.vacuum.LinkedFolders;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -80,6 +86,11 @@ public final class Vacuum {
         private long recordsPerRound = RECORDS_PER_ROUND;
         private long files;
 
+        /** The store's latest refusal to delete a file. It holds up no other file, and ends the pass. */
+        private final AtomicReference<@Nullable LedgerlineException> refusal = new AtomicReference<>();
+
+        private final AtomicLong refusedBatches = new AtomicLong();
+
         Pass(boolean dryRun, Consumer<String> deleted) {
             this.dryRun = dryRun;
             this.deleted = deleted;
@@ -110,15 +121,32 @@ public final class Vacuum {
                 if (left.status() != Claim.Status.SPENT
                         && (dryRun
                                 || router.send(new Request.ShareClaim(left.ref().id())) != Request.NOTHING)) {
-                    finish(left.ref());
+                    // Whoever made the claim, only what the table does not know goes.
+                    try (DeadFiles deadFiles = new DeadFiles(storage)) {
+                        finish(left.ref(), deadFiles.unknownAmong(List.of(left.ref()), state));
+                    }
                 }
             }
             // A dry run changes nothing, so it keeps to one state and cannot meet a record twice.
             while (round(state)) {
                 state = dryRun ? state : table.current();
             }
-            new Orphans(table, dataFiles, router).run(dryRun, this::flush);
+            long refusedBefore = refusedBatches.get();
+            new Orphans(table, dataFiles, router).run(dryRun, orphans -> {
+                flush(orphans);
+                requireNoRefusalSince(refusedBefore);
+            });
+            requireNoRefusalSince(0);
             return new VacuumReport(files, dryRun);
+        }
+
+        private void requireNoRefusalSince(long refusedBefore) {
+            if (refusedBatches.get() > refusedBefore) {
+                throw new LedgerlineException(
+                        ErrorCode.FORBIDDEN,
+                        "The store refuses to delete some files. Vacuum went on past them, and tries them again next time. "
+                                + Objects.requireNonNull(refusal.get()).detail());
+            }
         }
 
         /** Returns whether there was anything to do. */
@@ -146,7 +174,7 @@ public final class Vacuum {
                             : storage.merge(List.of(dead), state.slot(), Cores.Priority.BULK);
                     router.send(new Request.MakeClaim(DatedRun.ids(consumed), claim));
                     if (claim != null) {
-                        finish(claim);
+                        finish(claim, dead);
                     }
                 }
             }
@@ -166,12 +194,22 @@ public final class Vacuum {
                     .toList();
         }
 
-        private void finish(RunRef claim) {
-            RoaringBitmap unsettled = delete(MaskedRun.whole(storage.runs().open(claim)));
+        private void finish(RunRef claim, MaskedRun dead) {
+            long refusedBefore = refusedBatches.get();
+            RoaringBitmap unsettled = delete(dead);
+            if (refusedBatches.get() > refusedBefore) {
+                // The next vacuum shares the claim, which then lasts.
+                return;
+            }
             if (!unsettled.isEmpty()) {
                 // A delete of these may still be on its way, so they never become free.
-                RunRef lasting =
-                        new LastingClaims(storage, router).make(storage.openOnly(claim, unsettled), table.current());
+                RunRef lasting = new LastingClaims(storage, router)
+                        .make(
+                                new MaskedRun(
+                                        dead.run(),
+                                        RowMask.of(RoaringBitmap.flip(
+                                                unsettled, 0L, dead.run().ref().rows()))),
+                                table.current());
                 router.send(new Request.FinishClaim(lasting.id()));
             }
             if (!dryRun) {
@@ -179,24 +217,25 @@ public final class Vacuum {
             }
         }
 
-        /** Returns the positions, among {@code paths}, of those for which an attempt went unanswered. */
+        /** Returns the rows of those for which an attempt went unanswered. */
         private RoaringBitmap delete(MaskedRun paths) {
             RoaringBitmap unsettled = new RoaringBitmap();
             KeyMerge entries = new KeyMerge(List.of(paths), 1 << 16);
             List<String> batch = new ArrayList<>();
-            int first = 0;
-            for (boolean more = true; more; first += batch.size()) {
+            int[] rows = new int[DELETES_AT_ONCE * BATCHES_AT_ONCE];
+            for (boolean more = true; more; ) {
                 batch.clear();
-                while (more && batch.size() < DELETES_AT_ONCE * BATCHES_AT_ONCE) {
+                while (more && batch.size() < rows.length) {
                     more = entries.advance();
                     if (more) {
+                        rows[batch.size()] = entries.cursor().row();
                         batch.add(entries.cursor().path());
                     }
                 }
                 Set<String> inDoubt = flush(batch);
                 for (int i = 0; i < batch.size(); i++) {
                     if (inDoubt.contains(batch.get(i))) {
-                        unsettled.add(first + i);
+                        unsettled.add(rows[i]);
                     }
                 }
             }
@@ -206,22 +245,34 @@ public final class Vacuum {
         /** Returns the paths for which an attempt went unanswered. */
         private Set<String> flush(List<String> dead) {
             List<String> paths = LinkedFolders.leaveOut(dead, dataFiles);
+            Set<String> refused = ConcurrentHashMap.newKeySet();
             Set<String> unsettled = dryRun
                     ? Set.of()
-                    : deleteSideBySide(paths.stream().filter(Vacuum::isDataFile).toList());
-            paths.forEach(deleted);
-            files += paths.size();
+                    : deleteSideBySide(paths.stream().filter(Vacuum::isDataFile).toList(), refused);
+            paths.stream().filter(path -> !refused.contains(path)).forEach(deleted);
+            files += paths.size() - refused.size();
             return unsettled;
         }
 
-        private Set<String> deleteSideBySide(List<String> names) {
+        private Set<String> deleteSideBySide(List<String> names, Set<String> refused) {
             Set<String> unsettled = ConcurrentHashMap.newKeySet();
             int batches = (names.size() + DELETES_AT_ONCE - 1) / DELETES_AT_ONCE;
             storage.resources().cores().forEachBlocking(batches, i -> {
                 List<String> batch =
                         names.subList(i * DELETES_AT_ONCE, Math.min(names.size(), (i + 1) * DELETES_AT_ONCE));
-                if (!dataFiles.delete(batch)) {
-                    unsettled.addAll(batch);
+                try {
+                    if (!dataFiles.delete(batch)) {
+                        unsettled.addAll(batch);
+                    }
+                } catch (LedgerlineException e) {
+                    if (!(e instanceof StoreException failure
+                            ? failure.isDenied()
+                            : e.code() == ErrorCode.BAD_REQUEST)) {
+                        throw e;
+                    }
+                    refused.addAll(batch);
+                    refusal.set(e);
+                    refusedBatches.incrementAndGet();
                 }
             });
             return unsettled;

@@ -48,6 +48,12 @@ public final class DeadFiles implements AutoCloseable {
         }
     }
 
+    /** The same for the paths of {@code claims}, of which there is at least one. */
+    public MaskedRun unknownAmong(List<RunRef> claims, TableState state) {
+        return withoutThoseIn(
+                storage.openWhole(claims), state.files(), state.layout().removals());
+    }
+
     private MaskedRun withoutThoseIn(List<MaskedRun> candidates, Snapshot files, List<DatedRun> others) {
         RunRef all = Objects.requireNonNull(scratch.merge(candidates, 0, Cores.Priority.BULK));
         Run run = scratch.runs().open(all);

@@ -9,13 +9,14 @@ import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.StoreStep;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
-/** Spoils objects that checkpoints and compactions wrote, and knows when cleanup has left no way around one. */
+/** Spoils objects that checkpoints and compactions wrote, for as long as there is a way around them. */
 final class Damage {
     private static final int RECENT = 6;
 
@@ -24,8 +25,8 @@ final class Damage {
     private final List<String> rebuildable = new ArrayList<>();
     private final Set<String> spoiled = new HashSet<>();
     private final Set<String> neededByFloor = new HashSet<>();
+    private final Set<Map.Entry<Thread, String>> creating = new HashSet<>();
     private long createdSlot;
-    private boolean beyondRepair;
 
     Damage(World world) {
         this.world = world;
@@ -53,6 +54,18 @@ final class Damage {
         }
     }
 
+    /** A cleaner syncs a root, and then checks it. Damage after that is damage to the only copy. */
+    void see(StoreStep step) {
+        Map.Entry<Thread, String> call = Map.entry(Thread.currentThread(), step.name());
+        if (!step.name().startsWith(Truth.FOLDER + "checkpoints/")) {
+            return;
+        } else if (step.kind() == StoreStep.Kind.CREATE) {
+            creating.add(call);
+        } else if (step.kind() == StoreStep.Kind.SYNC && !creating.remove(call)) {
+            neededByFloor.addAll(neededBy(step.name().substring(Truth.FOLDER.length())));
+        }
+    }
+
     void inflict() {
         if (rebuildable.isEmpty()) {
             return;
@@ -76,19 +89,21 @@ final class Damage {
         return !spoiled.isEmpty();
     }
 
-    /** Whether damage went unnoticed until cleanup gave up what it could have been rebuilt from. */
-    boolean isBeyondRepair() {
-        return beyondRepair;
+    private void raiseFloor(String rootName) {
+        assertThat(objects.size(Truth.FOLDER + rootName))
+                .as("the root of the announced floor")
+                .isPositive();
+        assertThat(neededBy(rootName)).as("what the announced floor needs").noneMatch(spoiled::contains);
     }
 
-    private void raiseFloor(String rootName) {
-        neededByFloor.clear();
-        neededByFloor.add(rootName);
-        if (!spoiled.contains(rootName)) {
-            TableState root = Envelope.ROOT.read(objects, Truth.FOLDER + rootName, TableState.class);
-            assertThat(root).as("the root of the announced floor").isNotNull();
-            root.layout().named().forEach(id -> neededByFloor.add(id.objectName("")));
+    private Set<String> neededBy(String rootName) {
+        Set<String> needed = new HashSet<>(Set.of(rootName));
+        TableState root = spoiled.contains(rootName)
+                ? null
+                : Envelope.ROOT.read(objects, Truth.FOLDER + rootName, TableState.class);
+        if (root != null) {
+            root.layout().named().forEach(id -> needed.add(id.objectName("")));
         }
-        beyondRepair |= !Collections.disjoint(neededByFloor, spoiled);
+        return needed;
     }
 }

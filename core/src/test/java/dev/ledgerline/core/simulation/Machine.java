@@ -24,7 +24,10 @@ final class Machine implements Platform {
         this.tasks = new Scheduler.Group(address);
         this.store = world.store.newProcess();
         this.resources = world.resources(this, address);
-        store.onEveryStep(step -> world.takeStep(this, step));
+        store.onEveryStep(step -> {
+            world.truth.damage.see(step);
+            world.takeStep(this, step);
+        });
         resetClock();
     }
 

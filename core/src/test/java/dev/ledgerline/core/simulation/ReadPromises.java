@@ -66,9 +66,8 @@ final class ReadPromises {
     record OnlyLostDataIsCalledCorrupt(Truth truth) implements Promise {
         @Override
         public void refused(LedgerlineException refusal) {
-            if ((refusal.code() == ErrorCode.CORRUPT && !truth.damage.isBeyondRepair())
-                    || Set.of(ErrorCode.INTERNAL, ErrorCode.BAD_REQUEST, ErrorCode.TOO_LARGE)
-                            .contains(refusal.code())) {
+            if (Set.of(ErrorCode.CORRUPT, ErrorCode.INTERNAL, ErrorCode.BAD_REQUEST, ErrorCode.TOO_LARGE)
+                    .contains(refusal.code())) {
                 throw new AssertionError("A sound request got " + refusal.code(), refusal);
             }
         }

@@ -71,11 +71,7 @@ final class Simulation {
         audit(3);
         inspector.sleep(CALM);
         world.store.landLateWrites();
-        if (world.truth.damage.isBeyondRepair()) {
-            world.truth.count("damage beyond repair");
-        } else {
-            requireProgress(inspector);
-        }
+        requireProgress(inspector);
         audit(40);
     }
 
@@ -104,7 +100,7 @@ final class Simulation {
                         attempt, () -> TableFixture.commit(ledger.table(TableFixture.NAME), write.edit, true, options));
                 return world.referee.read(world.referee.newRead(null), ledger);
             });
-            if (served.isEmpty() && !world.truth.damage.isBeyondRepair()) {
+            if (served.isEmpty()) {
                 throw new AssertionError(
                         "No progress at " + coordinator.machine().address + " after the faults stopped");
             }
@@ -116,13 +112,11 @@ final class Simulation {
                     .as("takeovers in a healthy cluster")
                     .isEqualTo(fences);
         }
-        if (!world.truth.damage.isBeyondRepair()) {
-            assertThat(world.network.coordinators().stream()
-                            .flatMap(coordinator -> coordinator.ledger().status().stream())
-                            .filter(table -> table.name().equals(TableFixture.NAME)))
-                    .as("checkpoints after the faults stopped")
-                    .anyMatch(table -> table.version() - table.lastCheckpoint() < table.checkpointInterval());
-        }
+        assertThat(world.network.coordinators().stream()
+                        .flatMap(coordinator -> coordinator.ledger().status().stream())
+                        .filter(table -> table.name().equals(TableFixture.NAME)))
+                .as("checkpoints after the faults stopped")
+                .anyMatch(table -> table.version() - table.lastCheckpoint() < table.checkpointInterval());
     }
 
     /** Reads the newest versions from what a power cut would leave of the store now. */

@@ -84,6 +84,24 @@ class RetentionTest {
     }
 
     @Test
+    void cleanupKeepsTheWayAroundDamageThatNothingHasRead() {
+        try (TableFixture fixture = new TableFixture(5, SHORT)) {
+            fixture.commitRandom(20);
+            fixture.objects("runs/").forEach(run -> fixture.store.flipBit(run, (int) fixture.store.size(run) / 2));
+            for (int i = 0; i < 12; i++) {
+                fixture.commit(Edit.add("later-" + i, 1));
+                fixture.ledger().checkpointDue();
+            }
+
+            fixture.clock.advance(Duration.ofMinutes(31));
+            fixture.ledger().tidy();
+
+            fixture.restart();
+            fixture.assertVersionsFrom(fixture.model.version());
+        }
+    }
+
+    @Test
     void removalRecordsStopCountingWhenTheyExpire() {
         try (TableFixture fixture = new TableFixture(3, SHORT)) {
             for (int i = 0; i < 6; i++) {
@@ -103,7 +121,7 @@ class RetentionTest {
         try (TableFixture fixture = new TableFixture(4, SHORT)) {
             live(fixture, 5);
             fixture.table().drop();
-            for (int i = 0; i < 3; i++) {
+            for (int i = 0; i < 4; i++) {
                 fixture.clock.advance(Duration.ofMinutes(10));
                 fixture.ledger().tidy();
             }

@@ -6,10 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.SimulatedCrash;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.vacuum.WriteNotes;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +62,69 @@ class VacuumRacesTest {
         writer.commit(Edit.remove("file-1"));
 
         assertThat(deletedBy(vacuum)).containsExactly("file-2");
+    }
+
+    private void log(Entry entry) {
+        writer.table().log().sequencer().submit(draft -> List.of(entry));
+    }
+
+    /** As format 1 allowed, and as the release after it saw such a table. */
+    private void claimWhatIsLive(Claim.Status status) {
+        TableLog log = writer.table().log();
+        TableState state = log.current();
+        RunRef live = log.storage().merge(log.storage().open(state.files()), state.slot(), Cores.Priority.BULK);
+        log(new Entry.Claimed(List.of(), List.of(new Claim(live, status)), 0));
+    }
+
+    @Test
+    void aLeftClaimTakesNoFileThatARetainedVersionLists() {
+        writer.append(2);
+        claimWhatIsLive(Claim.Status.OWNED);
+        writer.commit(Edit.remove("file-4"));
+
+        assertThat(deletedBy(vacuum)).containsExactly("file-1", "file-2");
+    }
+
+    @Test
+    void aSpentClaimOnLiveFilesDoesNotStopTheNextLastingOne() {
+        writer.append(2);
+        claimWhatIsLive(Claim.Status.SPENT);
+        TableLog log = writer.table().log();
+        Store folder = cluster.store.objects().under(TableFixture.NAME);
+        new WriteNotes(folder, cluster.clock).write(log.current().id(), List.of("orphan"));
+        folder.create("orphan");
+        cluster.clock.advance(WriteNotes.PATIENCE.plusMinutes(1));
+
+        assertThat(deletedBy(vacuum)).containsExactly("file-1", "file-2", "orphan");
+    }
+
+    @Test
+    void aDropOfFormatOneEndsTheClaims() {
+        writer.append(2);
+        claimWhatIsLive(Claim.Status.OWNED);
+        TableLog log = writer.table().log();
+
+        log(new Entry.Dropped(null));
+
+        assertThat(log.head().current().layout().claims()).isEmpty();
+    }
+
+    @Test
+    void aFileThatMayNotBeDeletedHoldsUpNoLaterOne() {
+        vacuum.store.onEveryStep(step -> {
+            if (Kind.DELETE.of("file-1").test(step)) {
+                throw StoreException.failed("delete", "file-1", new AccessDeniedException("file-1"));
+            }
+        });
+        assertRefused(ErrorCode.FORBIDDEN, () -> deletedBy(vacuum));
+        writer.commit(Edit.add("later", 1));
+        writer.commit(Edit.remove("later"));
+        cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));
+
+        assertRefused(ErrorCode.FORBIDDEN, () -> deletedBy(vacuum));
+
+        assertThat(cluster.hasDataFile("later")).isFalse();
+        assertThat(deletedBy(writer)).contains("file-1");
     }
 
     @Test

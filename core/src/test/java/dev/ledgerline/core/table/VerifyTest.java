@@ -3,20 +3,33 @@ package dev.ledgerline.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.Stores;
+import dev.ledgerline.core.store.TestResources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class VerifyTest {
     /** More than a replay could hold without folding. */
@@ -106,6 +119,84 @@ class VerifyTest {
             fixture.restart();
 
             assertThat(fixture.table().verify().problems()).isEmpty();
+        }
+    }
+
+    @Test
+    void eachOnlyCopyIsNamedWhateverTheProcessHasCached() {
+        try (Cluster cluster = new Cluster(TableFixture.DEFINITION)) {
+            Cluster.Node node = cluster.start();
+            node.append(3);
+            node.table().commit(node.stored(Model.Edit.add("large", 1)), CommitOptions.NONE);
+            node.table().commit(node.stored(Model.Edit.remove("large")), CommitOptions.NONE);
+            List<String> needed = new ArrayList<>(cluster.objects("runs/"));
+            node.table().checkpoint(true);
+            List<String> replaceable = cluster.objects("runs/");
+            String merge = node.table().merges().open(MergeRequest.of(null, 1)).id();
+            node.handIn(merge, 0, Model.Edit.add("merged", 1));
+            cluster.objects("runs/").stream()
+                    .filter(name -> !replaceable.contains(name))
+                    .forEach(needed::add);
+            needed.removeIf(name -> name.endsWith(".use"));
+            needed.addAll(cluster.objects("checkpoints/"));
+            needed.addAll(
+                    cluster.objects("log/").subList(1, cluster.objects("log/").size()));
+            assertThat(node.table().verify().problems()).isEmpty();
+
+            for (String name : needed) {
+                int middle = (int) cluster.store.objects().size(name) / 2;
+                cluster.store.objects().flipBit(name, middle);
+                assertThat(node.table().verify().problems())
+                        .as(name)
+                        .anyMatch(problem -> problem.contains(name.substring("t/_ledgerline/".length())));
+                cluster.store.objects().flipBit(name, middle);
+            }
+        }
+    }
+
+    @Test
+    void aDeletedFileIsNotReadThroughItsOpenDescriptor(@TempDir Path folder) throws IOException {
+        try (TestResources resources = TestResources.create(96 << 20, 1 << 30, Platform.system(), Cores.inline())) {
+            Store store = Stores.open(folder.toString(), resources.resources());
+            Ledger ledger = Ledger.embedded(store, resources.resources());
+            Table table = ledger.create(TableFixture.NAME, TableFixture.DEFINITION);
+            TableFixture.commit(table, Model.Edit.add("a", 1), true, CommitOptions.NONE);
+            table.checkpoint(true);
+            assertThat(table.verify().problems()).isEmpty();
+
+            for (String run : store.list("t/_ledgerline/runs/", "", 100)) {
+                Files.delete(folder.resolve(run));
+            }
+
+            assertThat(table.verify().problems()).anyMatch(problem -> problem.contains("it is missing"));
+            ledger.planner().close();
+        }
+    }
+
+    @Test
+    void aLongWayAroundLostRootsWritesNothingEither() {
+        try (TableFixture fixture = new TableFixture(1, TableFixture.DEFINITION)) {
+            fixture.commitRandom(LONG_LOG);
+            fixture.table().checkpoint(true);
+            fixture.objects("checkpoints/").stream().skip(1).forEach(root -> fixture.store.flipBit(root, 20));
+            Set<String> newest = fixture.table()
+                    .log()
+                    .current()
+                    .layout()
+                    .named()
+                    .map(id -> "t/_ledgerline/" + id.objectName(""))
+                    .collect(Collectors.toSet());
+            fixture.store.delete(fixture.objects("runs/").stream()
+                    .filter(name -> newest.stream().noneMatch(name::startsWith))
+                    .toList());
+            fixture.restart();
+            List<String> before = fixture.objects("");
+
+            assertThat(fixture.table().verify().problems())
+                    .isNotEmpty()
+                    .allMatch(problem -> problem.contains("checkpoints/"));
+
+            assertThat(fixture.objects("")).isEqualTo(before);
         }
     }
 
