@@ -28,7 +28,8 @@ final class ChangeFeed {
         ChangeFeed feed = new ChangeFeed();
         return reply -> {
             ActionReader lines = feed.resume(reply);
-            while (lines.advance() != ActionReader.Kind.NOTHING) {
+            while (lines.advance() != ActionReader.Kind.END) {
+                lines.requireMore();
                 if (feed.isNew()) {
                     lines.passTo(sink);
                 }

@@ -172,9 +172,9 @@ public final class TableClient {
         return body.retain("where", "version", "timestamp");
     }
 
-    /** Passes the actions of one version to {@code sink}. */
+    /** Passes the actions of one version to {@code sink}. Returns only once all have been passed. */
     public void actions(long version, ActionSink sink) {
-        transport.send(routes.read("GET", "/commits/" + version), ChangeFeed.ofOneCommit(sink));
+        transport.send(routes.read("GET", "/commits/" + version).query("end", true), ChangeFeed.ofOneCommit(sink));
     }
 
     /**

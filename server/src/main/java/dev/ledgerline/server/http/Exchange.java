@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -228,8 +229,17 @@ public final class Exchange implements Caller {
         setStatus(status);
         response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
         if (length >= 0) {
+            response.getHeaders().remove(HttpHeader.TRANSFER_ENCODING);
             response.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
+        } else if (hasChunks()) {
+            // On a connection that is to be closed, Jetty would send no chunks, and a cut would look like the end.
+            response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, "chunked");
         }
+    }
+
+    /** Whether HTTP itself can show that a reply of unknown length is whole. HTTP/1.0 cannot. */
+    public boolean hasChunks() {
+        return request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1;
     }
 
     private void setStatus(int status) {

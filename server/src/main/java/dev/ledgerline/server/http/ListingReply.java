@@ -29,6 +29,8 @@ public final class ListingReply {
     private final List<ByteBuffer> collected = new ArrayList<>();
 
     private long collectedBytes;
+    private boolean measures;
+    private long measuredBytes = -1;
     private @Nullable Rest rest;
 
     /** A source that has more to give, and the piece of it that did not fit. */
@@ -47,6 +49,16 @@ public final class ListingReply {
         new ListingReply(exchange, contentType, listing).start();
     }
 
+    /**
+     * Like {@link #send}, for a listing that has no end line and gives the same bytes each time. Where there are no
+     * chunks, a long one is produced twice, so that its length can go first.
+     */
+    public static void sendUnframed(Exchange exchange, String contentType, Listing listing) {
+        ListingReply reply = new ListingReply(exchange, contentType, listing);
+        reply.measures = !exchange.hasChunks();
+        reply.start();
+    }
+
     private void start() {
         Steps steps = exchange.steps();
         try {
@@ -55,12 +67,24 @@ public final class ListingReply {
             if (rest != null) {
                 exchange.countAsLarge();
                 steps.requireStream();
+                if (measures) {
+                    measure(rest);
+                }
             }
         } catch (RuntimeException e) {
             reset();
             throw e;
         }
         sendWhatThereIs();
+    }
+
+    private void measure(Rest unsent) {
+        measuredBytes = collectedBytes;
+        for (ByteBuffer piece = unsent.piece; piece != null; piece = unsent.source.next()) {
+            measuredBytes += piece.remaining();
+        }
+        reset();
+        listing.open(source -> collect(source, 0));
     }
 
     private void collect(Listing.Source source, int limitBytes) {
@@ -104,7 +128,7 @@ public final class ListingReply {
         }
         Listing.Source source = rest.source;
         content.add(rest.piece);
-        exchange.begin(200, contentType, -1);
+        exchange.begin(200, contentType, measuredBytes);
         exchange.write(content, false, () -> {
             account.close();
             exchange.resume(() -> sendNext(source));

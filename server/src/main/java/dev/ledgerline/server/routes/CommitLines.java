@@ -72,9 +72,10 @@ final class CommitLines implements Listing.Source {
         this.framed = framed;
     }
 
-    static CommitLines actionsOf(Resources resources, Table table, long version) {
+    /** @param framed whether an end line follows the actions */
+    static CommitLines actionsOf(Resources resources, Table table, long version, boolean framed) {
         CommitView commit = table.commitAt(version);
-        CommitLines lines = new CommitLines(resources, table, version, version, false);
+        CommitLines lines = new CommitLines(resources, table, version, version, framed);
         lines.begin(commit);
         return lines;
     }
@@ -91,7 +92,9 @@ final class CommitLines implements Listing.Source {
             if (!runs.isEmpty()) {
                 writeRows(runs.getFirst());
             } else if (version < lastVersion) {
-                begin(nextCommit());
+                CommitView commit = nextCommit();
+                frame("commit", commit.info());
+                begin(commit);
             } else {
                 frame("end", Map.of("version", lastVersion));
                 ended = true;
@@ -109,7 +112,6 @@ final class CommitLines implements Listing.Source {
     }
 
     private void begin(CommitView commit) {
-        frame("commit", commit.info());
         if (columns == null || !columns.definition.equals(commit.definition())) {
             prepare(commit.definition());
         }

@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
+import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.http.ListingReply;
 import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.http.Role;
@@ -22,19 +23,22 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
 
     List<Route> routes() {
         return List.of(
-                Route.of("readCommit", "GET /v1/tables/{table}/commits/{version}", Role.READ, this::readCommit),
+                Route.of("readCommit", "GET /v1/tables/{table}/commits/{version}?end", Role.READ, this::readCommit),
                 Route.of("history", "GET /v1/tables/{table}/history?before&limit", Role.READ, this::history),
                 Route.of("changes", "GET /v1/tables/{table}/changes?from&to&wait", Role.READ, this::changes));
     }
 
     private void readCommit(Exchange exchange) {
         long version = exchange.path().number("version");
+        boolean end = exchange.query().flag("end");
         exchange.runIn(lanes.reads(), () -> {
             Table table = tables.open(exchange);
-            ListingReply.send(
-                    exchange,
-                    MediaTypes.JSON_LINES,
-                    reader -> reader.accept(CommitLines.actionsOf(tables.resources(), table, version)));
+            Listing actions = reader -> reader.accept(CommitLines.actionsOf(tables.resources(), table, version, end));
+            if (end) {
+                ListingReply.send(exchange, MediaTypes.JSON_LINES, actions);
+            } else {
+                ListingReply.sendUnframed(exchange, MediaTypes.JSON_LINES, actions);
+            }
         });
     }
 

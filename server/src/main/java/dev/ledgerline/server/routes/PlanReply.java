@@ -37,9 +37,10 @@ final class PlanReply {
         PlanFormat format = arrow
                 ? PlanFormat.arrow(view.definition(), view.version(), stats)
                 : PlanFormat.jsonLines(view.definition(), view.version(), stats);
-        return ScanSource.open(
+        Listing.Source source = ScanSource.open(
                 table,
                 planner.parse(where, columns),
                 condition -> planner.scan(view.files(), condition, range, format));
+        return arrow && !exchange.hasChunks() ? new UnalignedPieces(source) : source;
     }
 }
