@@ -1,5 +1,6 @@
 """Prints the ids that delta-rs and Polars read from the Delta table in the given folder."""
 
+import os
 import sys
 from datetime import UTC, datetime
 
@@ -20,3 +21,7 @@ for column, value in (("id", 5), ("at", december), ("the port", "Gdańsk")):
 print("Polars count", pl.scan_delta(folder).select(pl.len()).collect().item())
 maxima = pl.DataFrame(table.get_add_actions(flatten=True))["max.id"]
 print("files with bounds", maxima.count())
+
+# Arrow's threads can abort the interpreter while it shuts down.
+sys.stdout.flush()
+os._exit(0)

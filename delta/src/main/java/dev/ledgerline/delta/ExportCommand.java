@@ -56,9 +56,12 @@ public final class ExportCommand implements Callable<Integer> {
                             + " misread it. The log therefore uses column mapping, which Spark and Delta Kernel read, and Polars and"
                             + " delta-rs refuse. For those two, copy the rows of such files with 'ledgerline append', and remove the files.");
         }
-        if (result.files() > DeltaExport.MOST_OPENED_FILES) {
+        if (result.respelledPath() != null) {
             System.err.println(
-                    "The table has too many files for the export to check their types. 'ledgerline verify --data' does.");
+                    "The path " + result.respelledPath() + " has a space or a colon, so delta-rs could not remove"
+                            + " its file. The log therefore has the writer feature domainMetadata: delta-rs reads it and refuses to"
+                            + " write, and Spark does both. To write with delta-rs, first copy the rows of such files with"
+                            + " 'ledgerline append', and remove the files.");
         }
         return 0;
     }

@@ -6,6 +6,7 @@ import dev.ledgerline.command.StoreOption;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.delta.importer.DeltaImport;
+import dev.ledgerline.delta.importer.StatisticsRepair;
 import java.time.ZoneId;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,12 @@ public final class ImportCommand implements Callable<Integer> {
                     + " timestamp partition values without an offset.")
     private @Nullable ZoneId writerZone;
 
+    @Option(
+            names = "--mend-statistics",
+            description =
+                    "Import nothing, but drop or widen the doubtful statistics of the files that were imported before.")
+    private boolean mendsStatistics;
+
     @Mixin
     private final StoreOption store = new StoreOption();
 
@@ -47,6 +54,9 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        if (mendsStatistics) {
+            return mendStatistics();
+        }
         DeltaImport.Result result;
         try (Resources resources = local.open();
                 Progress progress = Progress.start("Importing", 0, "actions")) {
@@ -64,6 +74,17 @@ public final class ImportCommand implements Callable<Integer> {
         if (!result.unenforcedRules().isEmpty()) {
             System.err.println("Ledgerline does not apply these rules to new rows, so your writers must: "
                     + String.join(", ", result.unenforcedRules()) + ".");
+        }
+        return 0;
+    }
+
+    private int mendStatistics() {
+        try (Resources resources = local.open()) {
+            StatisticsRepair.Result result = StatisticsRepair.run(
+                    Stores.open(source).location(), Stores.openChecked(store.location(), resources), table, resources);
+            System.out.printf(
+                    "Version %d of %s renews the statistics of %,d imported files.%n",
+                    result.version(), table, result.files());
         }
         return 0;
     }

@@ -96,7 +96,7 @@ class DeltaOnSparkTest {
                 .orElseThrow();
         assertThat(first.at("/partitionValues/port").asText()).isEqualTo("a b+c%20é");
         assertThat(first.at("/stats/maxValues/day").asText()).isEqualTo("2026-12-19");
-        assertThat(first.at("/stats/maxValues/box/at").asText()).isEqualTo("1970-01-01T00:00:00.018Z");
+        assertThat(first.at("/stats/maxValues/box/at").asText()).isEqualTo("1970-01-01T00:01:00.018Z");
         assertThat(first.at("/stats/maxValues").has("kg")).isFalse();
     }
 

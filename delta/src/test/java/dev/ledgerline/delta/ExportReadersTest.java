@@ -1,7 +1,6 @@
 package dev.ledgerline.delta;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
@@ -11,7 +10,6 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Table;
 import java.io.File;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -62,11 +60,7 @@ class ExportReadersTest {
 
     @Test
     void deltaRsAndPolarsFindEveryRow() throws Exception {
-        String python = System.getenv().getOrDefault("DELTA_RS_PYTHON", "");
-        assumeTrue(Files.isRegularFile(Path.of(python)), "DELTA_RS_PYTHON names no Python with deltalake and polars");
-
-        String printed =
-                Programs.run(new ProcessBuilder(python, "src/test/python/read_export.py", exported.toString()));
+        String printed = Programs.withDeltaRs("read_export.py", exported);
 
         for (String reader : List.of("delta-rs", "Polars")) {
             assertThat(printed.lines())

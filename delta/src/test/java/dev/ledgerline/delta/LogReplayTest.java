@@ -1,12 +1,17 @@
 package dev.ledgerline.delta;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.table.Table;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +22,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logs that Delta's writers would take too long to make, or would never make. JSON is written with single quotes. */
 class LogReplayTest {
@@ -210,6 +217,98 @@ class LogReplayTest {
         assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("columns have changed");
         commit(1, METADATA.replace("one", "two"));
         assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("replaced");
+    }
+
+    @Test
+    void catchingUpIsRefusedIfARequiredColumnHasBecomeNullable() throws IOException {
+        commit(1, METADATA.replace("}]", ",\\'nullable\\':false}]"));
+        workspace.importFrom(source);
+        commit(2, METADATA, add("a", 1));
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("now allows nulls in 'n'");
+        assertThat(workspace.files()).isEmpty();
+    }
+
+    @Test
+    void aColumnThatCatchingUpAddsIsNullable() throws IOException {
+        workspace.importFrom(source);
+        commit(1, METADATA.replace("}]", "},{'name':'m','type':'long','nullable':false}]".replace("'", "\\'")));
+
+        workspace.importFrom(source);
+
+        assertThat(workspace.describe().schema()).hasSize(2).allMatch(Field::nullable);
+    }
+
+    @ParameterizedTest(name = "up to version {0}")
+    @ValueSource(ints = {2, 3})
+    void catchingUpFollowsALogThatWasRolledBackAndWrittenAnew(int newest) throws IOException {
+        commit(1, add("kept", 1));
+        commit(2, add("undone", 1));
+        workspace.importFrom(source);
+        commit(2, add("redone", 1));
+        if (newest == 3) {
+            commit(3);
+        }
+
+        long version = workspace.importFrom(source).version();
+
+        assertThat(workspace.files()).containsOnlyKeys("kept", "redone");
+        assertThat(workspace.importFrom(source).version()).isEqualTo(version);
+    }
+
+    @Test
+    void catchingUpFollowsTheRetention() throws IOException {
+        workspace.importFrom(source);
+        commit(1, withSetting("delta.deletedFileRetentionDuration", "interval 30 days"));
+
+        workspace.importFrom(source);
+
+        assertThat(workspace.describe().definition().retention()).hasDays(30);
+    }
+
+    @Test
+    void aCheckpointThatIsCutShortIsPassedOverOnlyIfTheCommitsLeadToItsVersion() throws IOException {
+        commit(1, add("a", 1));
+        write("%020d.checkpoint.parquet".formatted(2), "half");
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("checkpoint.parquet");
+
+        commit(2, add("b", 1));
+        workspace.importFrom(source);
+
+        assertThat(workspace.files()).containsOnlyKeys("a", "b");
+    }
+
+    @Test
+    void mendingDropsTheDoubtfulStatisticsOfImportedFilesAlone() throws IOException {
+        commit(
+                1,
+                METADATA.replace("'long\\'", "'X\\'")
+                        .replace("\\'X\\'", "{'type':'array','elementType':'long'}".replace("'", "\\'")));
+        workspace.importFrom(source);
+        String copy = "b." + UUID.nameUUIDFromBytes(new byte[0]) + ".parquet";
+        String line = "{'add':{'path':'%s','size':1,%s'stats':{'numRecords':2,'nullCount':{'n':2}}}}\n";
+        String lines = line.formatted(
+                        "imported",
+                        "'root':'" + workspace.describe().definition().root() + "',")
+                + line.formatted(copy, "")
+                + line.formatted("own", "");
+        workspace.withLedger(ledger -> {
+            Table table = ledger.table(Workspace.TABLE);
+            try (ChangeBuilder change = table.newChange()) {
+                change.readJsonLines(
+                        new ByteArrayInputStream(lines.replace('\'', '"').getBytes(UTF_8)));
+                return table.commit(change.finish(), CommitOptions.NONE);
+            }
+        });
+
+        assertThat(workspace.mendStatistics(source).files()).isEqualTo(2);
+
+        assertThat(workspace.files().get("imported").get("stats")).hasToString("{\"numRecords\":2}");
+        assertThat(workspace.files().get("imported").has("root")).isTrue();
+        assertThat(workspace.files().get(copy).get("stats")).hasToString("{\"numRecords\":2}");
+        assertThat(workspace.files().get("own").at("/stats/nullCount/n").asInt())
+                .isEqualTo(2);
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("commits of its own");
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.ledgerline.delta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
@@ -12,7 +11,6 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Table;
 import java.io.File;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -54,10 +52,35 @@ class MisleadingFilesTest {
 
         assertThat(Delta.rows(exported)).containsExactly("{\"day\":\"2026-12-01\",\"port\":\"a=b\"}");
         assertThat(Delta.countRowsWithKernel(exported)).isOne();
-        String python = System.getenv().getOrDefault("DELTA_RS_PYTHON", "");
-        assumeTrue(Files.isRegularFile(Path.of(python)), "DELTA_RS_PYTHON names no Python with deltalake and polars");
-        assertThat(Programs.run(new ProcessBuilder(python, "src/test/python/read_ports.py", exported.toString())))
-                .contains(readable ? "['a=b']" : "refused");
+        assertThat(Programs.withDeltaRs("read_ports.py", exported)).contains(readable ? "['a=b']" : "refused");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"P&O!$'()+,;@~é | true", "P and O | false"})
+    void deltaRsDeletesARowOrRefusesToWrite(String folder, boolean writable) throws Exception {
+        commit(folder, "explode(array(DATE '2026-12-01', DATE '2026-12-02')) AS day, 'a=b' AS port", "CORRECTED", null);
+
+        Path exported = workspace.export(At.newest(), workspace.tableFolder());
+
+        assertThat(Programs.withDeltaRs("delete_row.py", exported)).endsWith(writable ? "[2]\n" : "refused\n[1, 2]\n");
+        Delta.sql(exported, "DELETE FROM $T WHERE day = '2026-12-01'");
+        assertThat(Delta.rows(exported)).containsExactly("{\"day\":\"2026-12-02\",\"port\":\"a=b\"}");
+    }
+
+    @Test
+    void sparkDoesNotTakeLooseBoundsForValues() {
+        commit(
+                "port=a%3Db",
+                "DATE '2026-12-01' AS day",
+                "CORRECTED",
+                "{'numRecords':1,'minValues':{'day':'2026-01-01'},'maxValues':{'day':'2026-12-31'},'nullCount':{'day':0}}"
+                        .replace('\'', '"'));
+
+        assertThat(Delta.rows(Delta.read(workspace.export()).selectExpr("min(day) AS a", "max(day) AS b")))
+                .containsExactly("{\"a\":\"2026-12-01\",\"b\":\"2026-12-01\"}");
     }
 
     @Test

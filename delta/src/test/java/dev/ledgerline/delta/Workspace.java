@@ -14,6 +14,7 @@ import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.delta.exporter.DeltaExport;
 import dev.ledgerline.delta.importer.DeltaImport;
+import dev.ledgerline.delta.importer.StatisticsRepair;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -50,6 +51,10 @@ final class Workspace implements AutoCloseable {
 
     DeltaImport.Result importFrom(Path delta, ZoneId writerZone) {
         return DeltaImport.run(Stores.open(delta.toString()), writerZone, store, TABLE, test.resources(), count -> {});
+    }
+
+    StatisticsRepair.Result mendStatistics(Path delta) {
+        return StatisticsRepair.run(Stores.open(delta.toString()).location(), store, TABLE, test.resources());
     }
 
     Path export() {

@@ -51,6 +51,18 @@ public record Field(
         return metadata.get(PHYSICAL_NAME_KEY) instanceof String physical ? physical : name;
     }
 
+    /** Whether it states its {@link #physicalName}. */
+    public boolean hasMapping() {
+        return metadata.get(PHYSICAL_NAME_KEY) instanceof String;
+    }
+
+    /** The same field, stored under {@code physicalName}. */
+    public Field withPhysicalName(String physicalName) {
+        Map<String, Object> mapped = new LinkedHashMap<>(metadata);
+        mapped.put(PHYSICAL_NAME_KEY, physicalName);
+        return new Field(name, type, nullable, mapped);
+    }
+
     /** The id that Delta Lake's column mapping gave the field, or 0. */
     public int mappingId() {
         return metadata.get(FIELD_ID_KEY) instanceof Number id ? id.intValue() : 0;

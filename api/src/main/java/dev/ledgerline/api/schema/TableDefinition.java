@@ -40,7 +40,7 @@ public record TableDefinition(
     public TableDefinition {
         SchemaRules.check(schema, partitionBy);
         SchemaRules.checkSettings(checkpointInterval, retention, keyRetention);
-        schema = List.copyOf(schema);
+        schema = StoredNames.apart(schema);
         partitionBy = List.copyOf(partitionBy);
     }
 
@@ -94,6 +94,17 @@ public record TableDefinition(
         List<Field> columns = new ArrayList<>(schema);
         columns.addAll(added);
         return new TableDefinition(columns, partitionBy, checkpointInterval, retention, keyRetention, root);
+    }
+
+    /** What the table with this id becomes by gaining columns, each of which gets storage of its own. */
+    public TableDefinition gaining(List<Field> added, String tableId) {
+        return withColumns(StoredNames.fresh(added, schema, tableId)).requireSeparateStorage();
+    }
+
+    /** Refuses two columns that data files could not tell apart. A stored definition must open even so. */
+    public TableDefinition requireSeparateStorage() {
+        StoredNames.requireDistinct(schema);
+        return this;
     }
 
     /** The names of the columns that {@code earlier} lacks. */

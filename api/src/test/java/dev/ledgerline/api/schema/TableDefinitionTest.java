@@ -82,6 +82,41 @@ class TableDefinitionTest {
         }
     }
 
+    @Test
+    void aColumnAddedToAMappedTableIsStoredUnderANameThatNoFileHolds() {
+        Field status = Field.of("status", DataType.Primitive.STRING);
+        TableDefinition plain = TableDefinition.of(List.of(Field.of("id", DataType.Primitive.LONG)), List.of());
+
+        assertThat(renamed().gaining(List.of(status), "t").schema().get(1).physicalName())
+                .startsWith("col-");
+        assertThat(plain.gaining(List.of(status), "t").schema().get(1)).isEqualTo(status);
+    }
+
+    @Test
+    void columnsThatStateTheSameStorageAreRefusedAtAnyDepth() {
+        Field twin = Field.of("twin", DataType.Primitive.STRING).withPhysicalName("STATUS");
+        DataType both = new DataType.Struct(List.of(renamed().schema().get(0), twin));
+
+        for (Field added : List.of(twin, Field.of("list", new DataType.Array(both, true)))) {
+            assertThatThrownBy(() -> renamed().gaining(List.of(added), "t"))
+                    .hasMessageContainingAll("'legacy'", "'twin'");
+        }
+    }
+
+    @Test
+    void aStoredColumnThatSharesARenamedOnesNameOpensWithItsOwn() {
+        TableDefinition table = read("{'schema':[{'name':'legacy','type':'string','metadata':"
+                + "{'delta.columnMapping.physicalName':'status'}},{'name':'status','type':'string'}]}");
+
+        assertThat(table.schema()).map(Field::physicalName).containsExactly("status", "status_1");
+        assertThat(read(new String(Json.toBytes(table), UTF_8))).isEqualTo(table);
+    }
+
+    private static TableDefinition renamed() {
+        return TableDefinition.of(
+                List.of(Field.of("legacy", DataType.Primitive.STRING).withPhysicalName("status")), List.of());
+    }
+
     private static TableDefinition read(String json) {
         return Json.readRequest(json.replace('\'', '"').getBytes(UTF_8), TableDefinition.class);
     }

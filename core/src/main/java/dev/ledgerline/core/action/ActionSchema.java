@@ -10,6 +10,7 @@ import dev.ledgerline.core.run.StreamId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,8 @@ public final class ActionSchema {
     final Group partitions;
     final @Nullable String root;
     final Dialect dialect;
+    /** The dotted paths of the leaves whose null counts are left out. */
+    final Set<String> doubtfulNullCounts;
 
     private int leafCount;
     private int retainedBytes;
@@ -44,6 +47,7 @@ public final class ActionSchema {
     private ActionSchema(TableDefinition table, Dialect dialect) {
         this.dialect = dialect;
         this.root = table.root();
+        doubtfulNullCounts = dialect == Dialect.COMMIT ? Set.of() : DeltaNullCounts.doubtful(table);
         streams.add(StreamId.NUM_RECORDS);
         columns = group(table.schema(), "");
         List<Column> partitionColumns = new ArrayList<>();
@@ -62,6 +66,11 @@ public final class ActionSchema {
     /** For the adds of a Delta Lake log: see {@link Dialect#DELTA_LOG}. */
     public static ActionSchema ofDeltaLog(TableDefinition table) {
         return new ActionSchema(table, Dialect.DELTA_LOG);
+    }
+
+    /** For the adds of a plan whose statistics once came from a Delta Lake log. */
+    public static ActionSchema ofImportedFiles(TableDefinition table) {
+        return new ActionSchema(table, Dialect.IMPORTED);
     }
 
     /** Every stream that this table's rows can have. Do not change the list. */
@@ -97,7 +106,9 @@ public final class ActionSchema {
          * Columns go by their physical names. Nobody can correct a statistic any more, so one that is malformed, or
          * that some writers get wrong, is left out.
          */
-        DELTA_LOG
+        DELTA_LOG,
+        /** Columns go by their names, and statistics are trusted as in {@link #DELTA_LOG}. */
+        IMPORTED
     }
 
     /** The three objects in {@code stats}, in the order of a leaf's slots. */

@@ -4,6 +4,7 @@ import static dev.ledgerline.api.LedgerlineException.badRequest;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.core.action.ActionSchema.Column;
 import dev.ledgerline.core.action.ActionSchema.Dialect;
 import dev.ledgerline.core.action.ActionSchema.Group;
@@ -27,7 +28,7 @@ final class StatsParser {
     StatsParser(ActionSchema schema, Slots slots) {
         this.schema = schema;
         this.slots = slots;
-        fromDeltaLog = schema.dialect == Dialect.DELTA_LOG;
+        fromDeltaLog = schema.dialect != Dialect.COMMIT;
     }
 
     /** Reads the value that the parser stands on: an object, or a string that holds one. */
@@ -112,6 +113,8 @@ final class StatsParser {
             } else {
                 json.skipChildren();
             }
+        } else if (section == Section.NULL_COUNT && fromDeltaLog && schema.doubtfulNullCounts.contains(column.path)) {
+            json.skipChildren();
         } else if (column.codec == null && (section != Section.NULL_COUNT || json.isExpectedStartObjectToken())) {
             json.skipChildren();
         } else {
@@ -156,6 +159,9 @@ final class StatsParser {
         token.set(json);
         if (!fromDeltaLog || DeltaBounds.vet(leaf.field.type(), rounding, token)) {
             codec.parse(token, rounding, values, slots.row());
+            if (fromDeltaLog && leaf.field.type() == DataType.Primitive.TIMESTAMP) {
+                DeltaBounds.allowForCutOffset(rounding, (LongVector) values, slots.row());
+            }
         }
     }
 }

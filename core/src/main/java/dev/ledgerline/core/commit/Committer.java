@@ -188,7 +188,7 @@ public final class Committer {
                     resolution.killedIn(draft.files()),
                     request.key(),
                     options.readVersion() != null,
-                    altered(draft.definition()),
+                    altered(draft),
                     request.merge(),
                     epoch,
                     null));
@@ -248,13 +248,14 @@ public final class Committer {
             }
         }
 
-        private @Nullable TableDefinition altered(TableDefinition definition) {
+        private @Nullable TableDefinition altered(TableState draft) {
             TableChange how = request.alteration();
             if (how == null) {
                 return null;
             }
-            TableDefinition wider = definition.withColumns(how.addColumns());
+            TableDefinition wider = draft.definition();
             if (!how.addColumns().isEmpty()) {
+                wider = wider.gaining(how.addColumns(), draft.id());
                 requireCreatable(wider);
             }
             return how.retention() == null ? wider : wider.withRetention(how.retention());

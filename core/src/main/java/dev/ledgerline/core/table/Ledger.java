@@ -86,6 +86,7 @@ public final class Ledger implements AutoCloseable {
 
     /** A repeat with the same key and definition gives the table that the first made, even if that has been dropped. */
     public Table create(String name, TableDefinition definition, @Nullable String key) {
+        definition.requireSeparateStorage();
         OpenTable table = tables.use(requireName(name));
         Platform platform = resources.platform();
         String hash = KeySearch.hashOrMint(

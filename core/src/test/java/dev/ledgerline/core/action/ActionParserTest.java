@@ -5,11 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
+import java.math.BigDecimal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -172,6 +177,58 @@ class ActionParserTest {
 
         assertThat(reprint(ActionSchema.ofDeltaLog(TABLE), add))
                 .endsWith("{'minValues':{'kg':1.5},'maxValues':{'n':7,'price':1234567890123456.78}}}}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'decimal(38,18)', 1.234567890123456700, 1.234567890123456789",
+        "'decimal(18,2)', 1234567890123456.80, 1234567890123456.89",
+        "'decimal(30,25)', 1.22E-23, 1.23E-23",
+        "'decimal(30,25)', 0, 1E-25"
+    })
+    void aDecimalBoundThatWasRoundedAndPrintedAgainStillCoversItsValue(String type, String logged, BigDecimal value) {
+        JsonNode stats = imported(
+                "{'name':'d','type':'" + type + "'}",
+                "{'minValues':{'d':" + (logged.equals("0") ? "" : "-") + logged + "},'maxValues':{'d':" + logged
+                        + "}}");
+
+        assertThat(stats.at("/maxValues/d").decimalValue()).isGreaterThanOrEqualTo(value);
+        assertThat(stats.at("/minValues/d").decimalValue()).isLessThanOrEqualTo(value.negate());
+    }
+
+    @Test
+    void anOldTimestampBoundAllowsForAnOffsetThatWasCutToMinutes() {
+        String bound = "{'at':'1890-06-01T12:00:00.000+00:53'}";
+
+        JsonNode stats =
+                imported("{'name':'at','type':'timestamp'}", "{'minValues':" + bound + ",'maxValues':" + bound + "}");
+
+        assertThat(stats.findValuesAsText("at"))
+                .containsExactly("1890-06-01T11:06:00.000Z", "1890-06-01T11:08:00.000Z");
+    }
+
+    @Test
+    void nullCountsThatAListOrAMapMayHaveOverwrittenAreLeftOut() {
+        String scalars = "{'name':'id','type':'long'},{'name':'Value','type':'long'},{'name':'tags','type':'long'}";
+        String box = ",{'name':'box','type':{'type':'struct','fields':[{'name':'value','type':'long'},"
+                + "{'name':'tags','type':{'type':'array','elementType':'long'}}]}}";
+        String counts = "{'nullCount':{'id':0,'value':0,'tags':0,'box':{'value':0,'tags':0}}}";
+
+        assertThat(imported(scalars + box, counts)).hasToString("{\"nullCount\":{\"id\":0,\"box\":{\"value\":0}}}");
+        assertThat(imported(scalars, counts).get("nullCount")).hasSize(3);
+    }
+
+    /** What an import keeps of the statistics. */
+    private static JsonNode imported(String columns, String stats) {
+        TableDefinition table = Json.readRequest(utf8("{'schema':[" + columns + "]}"), TableDefinition.class);
+        byte[] line = utf8("{'add':{'path':'a','size':1,'stats':" + stats + "}}");
+        JsonBuffer out = new JsonBuffer(0);
+        new ActionWriter(table)
+                .stats(parse(ActionSchema.ofDeltaLog(table), line).adds().batch(), 0, out);
+        return assertDoesNotThrow(() -> JsonMapper.builder()
+                .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                .build()
+                .readTree(out.toString()));
     }
 
     private static void assertRefused(byte[] line, ErrorCode code, String cause) {

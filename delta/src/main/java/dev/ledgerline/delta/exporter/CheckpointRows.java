@@ -125,6 +125,8 @@ final class CheckpointRows {
                     .append("dataChange", false);
             stats.clear();
             if (writer.stats(files, row, stats)) {
+                stats.truncate(stats.size() - 1);
+                stats.raw(",\"tightBounds\":false}");
                 add.append("stats", Binary.fromReusedByteArray(stats.array(), 0, stats.size()));
             }
             part.accept(action);

@@ -4,7 +4,6 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.action.JsonBuffer;
-import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.store.Resources;
@@ -12,6 +11,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.View;
+import dev.ledgerline.delta.log.LiveFiles;
 import dev.ledgerline.delta.log.LogListing;
 import dev.ledgerline.delta.log.LogPaths;
 import dev.ledgerline.delta.log.Workers;
@@ -25,20 +25,14 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.parquet.example.data.Group;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Writes version N as a Delta log that starts at N, as one does after its older commits were cleaned up. The checkpoint
  * comes first, and readers pass over one that lacks a part, so a log that they can read is whole.
  */
 public final class DeltaExport {
-    /** Each file that is opened costs a request, so of a larger table only the suspect ones are. */
-    public static final int MOST_OPENED_FILES = 20_000;
-
     private static final int PART_FILES = 1 << 17;
     private static final int CHECKED_TOGETHER = 1 << 10;
-    /** A leaf's three statistics in a batch, with their text. */
-    private static final int LEAF_BYTES = 64;
 
     private final View view;
     private final String tableFolder;
@@ -47,8 +41,17 @@ public final class DeltaExport {
     private final LongConsumer progress;
     private final Workers workers;
 
-    /** A {@code misleadingPath} does not give its file's partition values, and has turned column mapping on. */
-    public record Result(long version, long files, @Nullable String misleadingPath) {}
+    /**
+     * What was exported.
+     *
+     * @param misleadingPath one that does not give its file's partition values, and has turned column mapping on
+     * @param respelledPath one that delta-rs could not remove, and for which the log is closed to its writes
+     */
+    public record Result(
+            long version,
+            long files,
+            @Nullable String misleadingPath,
+            @Nullable String respelledPath) {}
 
     /** Rows of one run, dead ones included. */
     private record Slice(MaskedRun run, int from, int to) {}
@@ -82,8 +85,9 @@ public final class DeltaExport {
             throw occupied();
         }
         long files = view.files().stream().mapToLong(MaskedRun::liveRows).sum();
-        String misleadingPath = checkFiles(files <= MOST_OPENED_FILES);
-        DeltaSchema schema = new DeltaSchema(view.definition(), misleadingPath != null);
+        ReaderCheck check = checkFiles();
+        DeltaSchema schema =
+                new DeltaSchema(view.definition(), check.misleadingPath() != null, check.respelledPath() != null);
         long now = resources.platform().nowMillis();
         List<Map<String, Object>> header =
                 List.of(Map.of("protocol", schema.protocol()), Map.of("metaData", schema.metadata(now)));
@@ -98,21 +102,20 @@ public final class DeltaExport {
             last.put("parts", parts);
         }
         publish(LogListing.FOLDER + "_last_checkpoint", List.of(last));
-        return new Result(view.version(), files, misleadingPath);
+        return new Result(view.version(), files, check.misleadingPath(), check.respelledPath());
     }
 
-    private @Nullable String checkFiles(boolean opensAll) {
+    private ReaderCheck checkFiles() {
         Store imported =
                 Stores.open(Objects.requireNonNullElse(view.definition().root(), tableFolder));
-        ReaderCheck check =
-                new ReaderCheck(view.definition(), Stores.open(tableFolder), imported, target.location(), opensAll);
-        List<List<Slice>> parts = check.isNeeded() ? planParts(CHECKED_TOGETHER) : List.of();
+        ReaderCheck check = new ReaderCheck(view.definition(), Stores.open(tableFolder), imported, target.location());
+        List<List<Slice>> parts = planParts(CHECKED_TOGETHER);
         workers.run(parts.size(), draw -> {
             for (int next = draw.getAsInt(); next >= 0; next = draw.getAsInt()) {
                 forEachBatch(parts.get(next), check::inspect);
             }
         });
-        return check.misleadingPath();
+        return check;
     }
 
     /** Returns the number of parts. The first holds the header. */
@@ -167,24 +170,8 @@ public final class DeltaExport {
     }
 
     private void forEachBatch(List<Slice> slices, Consumer<RowBatch> action) {
-        BlockReader reader = new BlockReader();
-        RowBatch batch = new RowBatch();
-        int batchRows = (int) Math.max(
-                1,
-                workers.bytesEach()
-                        / 2
-                        / LEAF_BYTES
-                        / (view.definition().leaves().size() + 8));
-        for (Slice slice : slices) {
-            RoaringBitmap live = RoaringBitmap.bitmapOfRange(slice.from(), slice.to());
-            slice.run().dead().removeFrom(live);
-            int[] rows = live.toArray();
-            for (int from = 0; from < rows.length; from += batchRows) {
-                batch.clear();
-                reader.readRows(slice.run().run(), rows, from, Math.min(rows.length, from + batchRows), batch);
-                action.accept(batch);
-            }
-        }
+        LiveFiles live = new LiveFiles(view.definition(), workers.bytesEach());
+        slices.forEach(slice -> live.forEachBatch(slice.run(), slice.from(), slice.to(), action));
     }
 
     private String uriOf(String path, boolean external) {

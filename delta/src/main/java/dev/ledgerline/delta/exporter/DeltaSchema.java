@@ -18,12 +18,17 @@ final class DeltaSchema {
 
     private final TableDefinition table;
     private final boolean mapped;
+    private final boolean barsDeltaRsWrites;
     private final List<Field> columns;
     private int greatestId;
 
-    /** @param misleadingPaths turns column mapping on, under which no reader may take values from paths */
-    DeltaSchema(TableDefinition table, boolean misleadingPaths) {
+    /**
+     * @param misleadingPaths turns column mapping on, under which no reader may take values from paths
+     * @param barsDeltaRsWrites asks writers for a feature that changes nothing, and that delta-rs lacks
+     */
+    DeltaSchema(TableDefinition table, boolean misleadingPaths, boolean barsDeltaRsWrites) {
         this.table = table;
+        this.barsDeltaRsWrites = barsDeltaRsWrites;
         mapped = misleadingPaths
                 || Fields.all(table.schema()).stream()
                         .anyMatch(field -> !field.physicalName().equals(field.name()));
@@ -47,12 +52,18 @@ final class DeltaSchema {
         if (columns.stream().anyMatch(column -> holdsLocalTimestamps(column.type()))) {
             features.add("timestampNtz");
         }
-        if (features.isEmpty()) {
+        if (features.isEmpty() && !barsDeltaRsWrites) {
             return Map.of("minReaderVersion", 1, "minWriterVersion", 2);
         }
         // Delta's writers enforce NOT NULL through this feature.
         List<String> writerFeatures = new ArrayList<>(features);
         writerFeatures.add("invariants");
+        if (barsDeltaRsWrites) {
+            writerFeatures.add("domainMetadata");
+        }
+        if (features.isEmpty()) {
+            return Map.of("minReaderVersion", 1, "minWriterVersion", 7, "writerFeatures", writerFeatures);
+        }
         return Map.of(
                 "minReaderVersion",
                 3,

@@ -16,12 +16,14 @@ import dev.ledgerline.core.run.Vector;
 import java.util.BitSet;
 import java.util.List;
 
-/** Leaves only the statistics that no reader of Delta Lake takes for more than they say. Immutable. */
+/** Leaves only the statistics that no reader of Delta Lake takes for more than they say. Not thread-safe. */
 final class DeltaStatistics {
     /** From this length on, Ledgerline takes a maximum for a prefix, which Delta's readers do not. */
     private static final int PREFIX_CHARACTERS = 32;
 
     private static final String LAST_CHARACTER = Character.toString(Character.MAX_CODE_POINT);
+
+    private static final int MICROS_PER_MILLI = 1_000;
 
     /** Delta's readers ignore the statistics of later columns. */
     private static final int INDEXED_COLUMNS = 32;
@@ -30,6 +32,8 @@ final class DeltaStatistics {
 
     /** The columns for which delta-rs expects a bound in every {@code minValues} and {@code maxValues}. */
     private final List<Leaf> expected;
+
+    private boolean hasUnboundedFile;
 
     DeltaStatistics(TableDefinition table) {
         leaves = table.leaves();
@@ -45,6 +49,13 @@ final class DeltaStatistics {
     void loosen(RowBatch files) {
         Contradictions.removeFrom(files);
         leaves.forEach(leaf -> loosenBounds(leaf, files));
+        LongVector records = files.longs(StreamId.NUM_RECORDS);
+        for (int row = files.rows() - 1; row >= 0 && !hasUnboundedFile; row--) {
+            if (!records.isPresent(row) || records.get(row) > 0) {
+                leaveUnbounded(files, row);
+                hasUnboundedFile = true;
+            }
+        }
         removeIncomplete(StreamId.Role.MIN, files);
         removeIncomplete(StreamId.Role.MAX, files);
     }
@@ -67,6 +78,40 @@ final class DeltaStatistics {
                 if (Double.isNaN(maxima.get(row))) {
                     maxima.setMissing(row);
                 }
+            }
+            // Some readers put -0.0 below 0.0.
+            spellZerosAs(0.0, maxima);
+            spellZerosAs(-0.0, files.doubles(StreamId.min(leaf.ordinal(), Kind.DOUBLE)));
+        } else if (leaf.type() == DataType.Primitive.TIMESTAMP || leaf.type() == DataType.Primitive.TIMESTAMP_NTZ) {
+            // A maximum on a whole millisecond covers that millisecond, though not to Polars. This one ends it.
+            LongVector maxima = files.longs(StreamId.max(leaf.ordinal(), Kind.LONG));
+            for (int row = 0; row < maxima.size(); row++) {
+                if (maxima.isPresent(row) && maxima.get(row) % MICROS_PER_MILLI == 0) {
+                    maxima.set(row, maxima.get(row) + MICROS_PER_MILLI - 1);
+                }
+            }
+        }
+    }
+
+    private static void spellZerosAs(double zero, DoubleVector bounds) {
+        for (int row = 0; row < bounds.size(); row++) {
+            if (bounds.isPresent(row) && bounds.get(row) == 0) {
+                bounds.set(row, zero);
+            }
+        }
+    }
+
+    /**
+     * Spark answers MIN and MAX from the bounds, even from those marked as not tight, if every file has both or holds only
+     * nulls. A committed bound need not be a value of its file, so one file has to be neither.
+     */
+    private static void leaveUnbounded(RowBatch files, int row) {
+        for (StreamId stream : files.streams()) {
+            if (stream.role() == StreamId.Role.MAX
+                    || (stream.role() == StreamId.Role.NULL_COUNT
+                            && files.longs(stream).isPresent(row)
+                            && files.longs(stream).get(row) > 0)) {
+                files.vector(stream).setMissing(row);
             }
         }
     }

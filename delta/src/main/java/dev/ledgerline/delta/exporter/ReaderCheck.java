@@ -13,6 +13,7 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.delta.log.LogPaths;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -27,15 +28,13 @@ final class ReaderCheck {
     private final Store ownFolder;
     private final Store importedFolder;
     private final String target;
-    private final boolean opensAll;
     private final Hazards hazards;
     private final List<Field> partitionColumns;
     private final List<ValueCodec> codecs;
     private final AtomicReference<@Nullable String> misleadingPath = new AtomicReference<>();
+    private final AtomicReference<@Nullable String> respelledPath = new AtomicReference<>();
 
-    /** @param opensAll false to open only the files whose entries suggest old dates or misleading paths */
-    ReaderCheck(TableDefinition table, Store ownFolder, Store importedFolder, String target, boolean opensAll) {
-        this.opensAll = opensAll;
+    ReaderCheck(TableDefinition table, Store ownFolder, Store importedFolder, String target) {
         this.ownFolder = ownFolder;
         this.importedFolder = importedFolder;
         this.target = target;
@@ -46,8 +45,10 @@ final class ReaderCheck {
                 .toList();
     }
 
-    boolean isNeeded() {
-        return opensAll || hazards.hasTimes() || !partitionColumns.isEmpty();
+    /** A file that would stay live if delta-rs removed it, if any was seen. */
+    @Nullable
+    String respelledPath() {
+        return respelledPath.get();
     }
 
     /** A file whose partition values Polars would get wrong, since it takes them from the path, if any was seen. */
@@ -60,8 +61,9 @@ final class ReaderCheck {
     void inspect(RowBatch files) {
         Contradictions.removeFrom(files);
         for (int row = 0; row < files.rows(); row++) {
-            if (opensAll || hazards.mayHoldOldTimes(files, row)) {
-                requireNoHazard(files, row);
+            requireNoHazard(files, row);
+            if (LogPaths.isRespelledByDeltaRs(LogPaths.uriOf(target, locationOf(files, row)))) {
+                respelledPath.set(locationOf(files, row));
             }
             if (!partitionColumns.isEmpty() && misleadingPath() == null && misleads(files, row)) {
                 misleadingPath.set(locationOf(files, row));

@@ -1,6 +1,7 @@
 package dev.ledgerline.delta.importer;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
@@ -18,21 +19,22 @@ import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.delta.log.LogFile;
 import dev.ledgerline.delta.log.LogListing;
+import dev.ledgerline.delta.log.LogMark;
 import dev.ledgerline.delta.log.TableHeader;
 import dev.ledgerline.delta.log.Workers;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a table up to the newest version of a Delta table, in one commit. The Delta version is that commit's epoch,
- * under the Delta table's id, so a later run knows where to go on and a repeated one changes nothing.
+ * under the Delta table's id, so a later run knows where to go on and a repeated one changes nothing. Its author is the
+ * {@link LogMark} by which that run knows that the log is still the same.
  */
 public final class DeltaImport {
-    private static final String OPERATION = "import";
+    static final String OPERATION = "import";
     private static final String REMEDY = " Import into a new table, or drop this one first.";
 
     private final Store source;
@@ -41,6 +43,7 @@ public final class DeltaImport {
     private final LongConsumer progress;
     private final LogListing log;
     private final List<LogFile> wholeLog;
+    private final String mark;
     private final TableHeader header;
     private final TableDefinition definition;
 
@@ -58,6 +61,7 @@ public final class DeltaImport {
         List<LogFile> commits = LogFile.ofCommits(source, log.commitsAfterCheckpoint());
         wholeLog = new ArrayList<>(checkpoint);
         wholeLog.addAll(commits);
+        mark = LogMark.of(source, log.newestFile());
         header = new TableHeader(checkpoint, commits);
         definition = header.definition(source.location());
     }
@@ -104,17 +108,24 @@ public final class DeltaImport {
     private Result update(Table table, Store folder) {
         TableInfo before = table.describe(At.newest());
         long imported = importedVersion(table, before);
-        if (imported == log.newestVersion()) {
+        List<Field> newColumns = newColumns(table.name(), before.definition());
+        boolean goesOn =
+                imported >= 0 && LogMark.holds(source, lastCommit(table).author());
+        if (goesOn && imported == log.newestVersion()) {
             return new Result(before.version(), imported, before.liveFiles(), 0, 0, header.rulesForWriters(definition));
         }
-        List<Field> newColumns = newColumns(table.name(), before.definition());
-        Change change = sortSince(imported, table, folder);
+        Change change = sort(goesOn ? log.commitsAfter(imported) : null, table, folder);
         CommitOptions options = CommitOptions.NONE.withOperation(OPERATION);
         long version = before.version();
-        if (!newColumns.isEmpty()) {
-            version = table.alter(new TableChange(newColumns, null), options.withVersion(version + 1));
+        if (!newColumns.isEmpty()
+                || !definition.retention().equals(before.definition().retention())) {
+            version =
+                    table.alter(new TableChange(newColumns, definition.retention()), options.withVersion(version + 1));
         }
-        version = table.adopt(change, options.withVersion(version + 1).withEpoch(app(), log.newestVersion()));
+        options = options.withAuthor(mark).withVersion(version + 1);
+        // With an epoch that the table has, the commit would be skipped.
+        version = table.adopt(
+                change, imported == log.newestVersion() ? options : options.withEpoch(app(), log.newestVersion()));
         long liveFiles = table.describe(At.version(version)).liveFiles();
         return new Result(
                 version,
@@ -125,10 +136,10 @@ public final class DeltaImport {
                 header.rulesForWriters(definition));
     }
 
-    private Change sortSince(long imported, Table table, Store folder) {
+    /** @param newCommits null to replay the whole log */
+    private Change sort(@Nullable List<String> newCommits, Table table, Store folder) {
         DataFiles dataFiles = new DataFiles(
                 source, folder, definition, header.mapsColumnsById(), new Workers(resources).bytesEach() / 2);
-        List<String> newCommits = imported < 0 ? null : log.commitsAfter(imported);
         try (ChangeBuilder builder = table.newChange(ActionSchema.ofDeltaLog(definition))) {
             LogSort sort = new LogSort(definition, dataFiles, times, builder, resources, progress);
             if (newCommits != null) {
@@ -150,8 +161,7 @@ public final class DeltaImport {
         if (!source.location().equals(info.definition().root())) {
             throw conflict(name + "exists, and was not imported from " + source.location() + ".", info);
         }
-        if (info.version() > 0
-                && !table.history(Long.MAX_VALUE, 1).get(0).operation().equals(OPERATION)) {
+        if (info.version() > 0 && !lastCommit(table).operation().equals(OPERATION)) {
             throw conflict(name + "has commits of its own, which another import could undo.", info);
         }
         long imported = info.epochs().getOrDefault(app(), -1L);
@@ -170,15 +180,29 @@ public final class DeltaImport {
             throw LedgerlineException.badRequest("The Delta table's columns have changed since '" + name
                     + "' was imported, and not only by new ones at the end." + REMEDY);
         }
-        return columns.subList(known, columns.size());
+        List<Field> now = Fields.all(columns.subList(0, known));
+        List<Field> then = Fields.all(current.schema());
+        for (int i = 0; i < now.size(); i++) {
+            if (now.get(i).nullable() && !then.get(i).nullable()) {
+                throw LedgerlineException.badRequest("The Delta table now allows nulls in '%s', and '%s' does not.%s"
+                        .formatted(now.get(i).name(), name, REMEDY));
+            }
+        }
+        // Each is null in the table's earlier versions, and keeps the name that Delta's files have for it.
+        boolean isMapped = then.stream().anyMatch(Field::hasMapping);
+        return columns.subList(known, columns.size()).stream()
+                .map(column -> new Field(column.name(), column.type(), true, column.metadata()))
+                .map(column -> isMapped ? column.withPhysicalName(column.physicalName()) : column)
+                .toList();
     }
 
-    /** The fields without what does not affect reading them, such as comments. */
+    /** The fields' names and types, and where files hold them. */
     private static List<Field> shapeOf(List<Field> fields) {
-        return Fields.map(
-                fields,
-                field -> new Field(
-                        field.name(), field.type(), true, Map.of(Field.PHYSICAL_NAME_KEY, field.physicalName())));
+        return Fields.map(fields, field -> Field.of(field.name(), field.type()).withPhysicalName(field.physicalName()));
+    }
+
+    static CommitInfo lastCommit(Table table) {
+        return table.history(Long.MAX_VALUE, 1).get(0);
     }
 
     private String app() {

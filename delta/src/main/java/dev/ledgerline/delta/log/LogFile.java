@@ -71,6 +71,11 @@ public record LogFile(Store table, String name, int age) {
         return files;
     }
 
+    /** Refuses a file that is cut short. */
+    void requireWhole() {
+        read(Detail.SIDECARS, (kind, action) -> {});
+    }
+
     /** Hands over the kind and the content of each wanted action. */
     public void read(Detail detail, BiConsumer<String, JsonNode> actions) {
         if (name.endsWith(".json")) {

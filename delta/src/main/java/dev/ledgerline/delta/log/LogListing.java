@@ -1,8 +1,11 @@
 package dev.ledgerline.delta.log;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.Store;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +34,13 @@ public final class LogListing {
     /** The parts seen so far of each attempt at a checkpoint, by its version and its count of parts. */
     private final Map<String, List<String>> unfinished = new HashMap<>();
 
+    /** Those that have all their parts, newest first. */
+    private final Deque<Checkpoint> listed = new ArrayDeque<>();
+
     private List<String> checkpoint = List.of();
     private long checkpointVersion = -1;
+
+    private record Checkpoint(long version, List<String> parts) {}
 
     private record Compaction(String name, long first, long last) {}
 
@@ -44,6 +52,7 @@ public final class LogListing {
             page = table.list(FOLDER + "0", page.get(PAGE - 1), PAGE);
             page.forEach(this::note);
         }
+        chooseCheckpoint();
         if (commits.isEmpty() && checkpoint.isEmpty()) {
             throw LedgerlineException.badRequest(
                     table.location() + " is not a Delta Lake table: it has no commits in _delta_log.");
@@ -58,6 +67,15 @@ public final class LogListing {
     public long newestVersion() {
         long newest = Math.max(checkpointVersion, commits.isEmpty() ? -1 : commits.last());
         return compactions.stream().mapToLong(Compaction::last).reduce(newest, Math::max);
+    }
+
+    /** A file that holds the newest version: its commit, unless that is gone. */
+    public String newestFile() {
+        if (commits.contains(newestVersion())) {
+            return prefixOf(newestVersion()) + ".json";
+        }
+        List<String> later = commitsAfterCheckpoint();
+        return later.isEmpty() ? checkpoint.get(0) : later.get(later.size() - 1);
     }
 
     /** The files of the newest whole checkpoint; none if there is no such checkpoint. */
@@ -125,9 +143,30 @@ public final class LogListing {
         List<String> parts = unfinished.computeIfAbsent(version + "/" + partCount, attempt -> new ArrayList<>());
         parts.add(name);
         if (parts.size() == partCount) {
-            checkpoint = parts;
-            checkpointVersion = version;
+            listed.push(new Checkpoint(version, parts));
             unfinished.clear();
+        }
+    }
+
+    /** Passes over a checkpoint that is cut short, if the rest of the log leads to its version. */
+    private void chooseCheckpoint() {
+        LedgerlineException damage = null;
+        for (Checkpoint candidate : listed) {
+            try {
+                LogFile.ofCheckpoint(table, candidate.parts()).forEach(LogFile::requireWhole);
+                checkpoint = candidate.parts();
+                checkpointVersion = candidate.version();
+                break;
+            } catch (LedgerlineException e) {
+                if (e.code() != ErrorCode.BAD_REQUEST) {
+                    throw e;
+                }
+                damage = damage == null ? e : damage;
+            }
+        }
+        if (damage != null
+                && (newestVersion() < listed.getFirst().version() || commitsAfter(checkpointVersion) == null)) {
+            throw damage;
         }
     }
 }

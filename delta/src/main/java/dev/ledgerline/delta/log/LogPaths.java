@@ -5,13 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import java.net.URLDecoder;
-import java.net.URLEncoder;
+import java.util.HexFormat;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A Delta log names files by URI, where Ledgerline uses their literal names. */
 public final class LogPaths {
     private static final Pattern ABSOLUTE = Pattern.compile("/|[A-Za-z][A-Za-z0-9+.-]*:/");
+
+    private static final String UNESCAPED = "/-._~!$&'()+,;=@";
 
     private LogPaths() {}
 
@@ -44,10 +46,21 @@ public final class LogPaths {
         }
     }
 
+    /** Whether delta-rs would spell this URI otherwise in a remove, and so leave its file live beside the rewritten one. */
+    public static boolean isRespelledByDeltaRs(String uri) {
+        return uri.contains("%20") || uri.contains("%3A");
+    }
+
+    /** Like delta-rs, which matches removes with adds by their text, wherever that gives a valid relative URI. */
     private static String encode(String name) {
-        return URLEncoder.encode(name, UTF_8)
-                .replace("+", "%20")
-                .replace("%2F", "/")
-                .replace("%3D", "=");
+        StringBuilder uri = new StringBuilder();
+        for (byte each : name.getBytes(UTF_8)) {
+            if (each > 0 && (Character.isLetterOrDigit(each) || UNESCAPED.indexOf(each) >= 0)) {
+                uri.append((char) each);
+            } else {
+                uri.append('%').append(HexFormat.of().withUpperCase().toHexDigits(each));
+            }
+        }
+        return uri.toString();
     }
 }
