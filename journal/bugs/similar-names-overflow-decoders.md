@@ -7,6 +7,8 @@ Fixed. Listed as log/06. Breaks B3.
 **How it showed** With about 2,000 names such as `ingest-worker-2026-12-01-w007`, roots and restore slots could not be decoded,
 and the table was `corrupt` after a restart. The Java client could not read its description.
 
+A later tester found the same in the parser of actions: similar keys in `tags` made valid commits `too_large`.
+
 **Cause** Users' names are keys of CBOR and JSON maps. Jackson keeps keys in a shared hash table, in which such names collide, and
 takes that for an attack. Keys in a column's `metadata` and a merge's `work` went the same way, and the table of names was shared
 by all tables of a process.

@@ -31,7 +31,7 @@ public interface Peers {
      * Has the peer run {@link Ledger#receive}. Finishing waits for as long as it shows signs of life.
      *
      * @throws PeerUnreachableException if it refuses the connection or falls silent
-     *
+     * @throws PeerRefusalException if it does not accept this process's token, or does not understand the message
      */
     Pending<byte[]> call(String address, String table, byte[] request);
 

@@ -14,15 +14,21 @@ import org.jspecify.annotations.Nullable;
 record Reply(
         Request.@Nullable Answer value,
         boolean notSequencer,
+        boolean disowned,
         boolean storeFailed,
         @Nullable ErrorCode error,
         String detail,
         @Nullable Long currentVersion) {
+    /** From a process that does not lead the term that it was asked in, on the asker's store. */
+    static final Reply DISOWNED = new Reply(null, true, true, false, ErrorCode.BUSY, "", null);
+
     /** Whatever refuses the work becomes part of the reply. */
-    static Pending<Reply> of(Supplier<Pending<Request.Answer>> work) {
-        return Pending.begin(work)
-                .map(answer -> new Reply(answer, false, false, null, "", null))
-                .recovering(LedgerlineException.class, Reply::refusing);
+    static Pending<Reply> of(Supplier<Pending<Reply>> work) {
+        return Pending.begin(work).recovering(LedgerlineException.class, Reply::refusing);
+    }
+
+    static Reply answering(Request.Answer answer) {
+        return new Reply(answer, false, false, false, null, "", null);
     }
 
     private static Reply refusing(LedgerlineException e) {
@@ -31,6 +37,7 @@ record Reply(
         return new Reply(
                 null,
                 e instanceof NotSequencerException,
+                false,
                 e instanceof StoreException,
                 e.code(),
                 // It may quote a user's text that has no UTF-8.

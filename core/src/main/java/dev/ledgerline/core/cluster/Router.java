@@ -9,13 +9,18 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.NotSequencerException;
+import dev.ledgerline.core.sequence.StoreProof;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.Witnesses;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gets a request carried out by the table's sequencer: here, by the coordinator that the log names, or here after a
@@ -25,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * reach it or finds that nobody has. So coordinators that are cut off from each other do not take the table back and forth, but send their clients elsewhere.
  */
 public final class Router {
+    private static final Logger LOG = LoggerFactory.getLogger(Router.class);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration QUIET = Duration.ofMillis(250);
     private static final Duration TIME_TO_BE_WITNESSED = Duration.ofSeconds(1);
@@ -35,18 +41,29 @@ public final class Router {
     private final Head head;
     private final Platform platform;
     private final Peers peers;
+    private final StoreProof proof;
     private final CurrentLeader currentLeader;
     private final Recovery recovery;
     private final SequencerHealth health = new SequencerHealth();
 
-    /** A request for the sequencer of one term, which the next fence makes void. */
-    private record Forwarded(long term, Request request) {}
+    /**
+     * A request for the sequencer of one term, which the next fence makes void.
+     *
+     * @param request null only asks whether the receiver is that sequencer
+     */
+    private record Forwarded(
+            long term, Long proof, @Nullable Request request) {
+        private Forwarded {
+            Objects.requireNonNull(proof, "it is from a release that does not prove its store");
+        }
+    }
 
-    public Router(TableLog table, Peers peers, CurrentLeader currentLeader, Recovery recovery) {
+    public Router(TableLog table, Peers peers, StoreProof proof, CurrentLeader currentLeader, Recovery recovery) {
         this.table = table;
         this.head = table.head();
         this.platform = table.storage().platform();
         this.peers = peers;
+        this.proof = proof;
         this.currentLeader = currentLeader;
         this.recovery = recovery;
     }
@@ -84,34 +101,71 @@ public final class Router {
         }
     }
 
-    private Pending<Reply> call(Entry.Fence sequencer, Request request) {
-        byte[] sealed = Envelope.MESSAGE.seal(new Forwarded(sequencer.term(), request));
+    private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request) {
+        byte[] sealed =
+                Envelope.MESSAGE.seal(new Forwarded(sequencer.term(), proof.present(sequencer.term()), request));
         Pending<Reply> reply = Pending.begin(() -> peers.call(sequencer.address(), table.name(), sealed))
-                .map(message -> Envelope.MESSAGE.open("the reply of " + sequencer.address(), message, Reply.class));
+                .map(message -> replyOf(sequencer.address(), message));
         // A refusal may lead to a takeover, which needs a thread.
         return reply.smoothOnlyIf(arrived -> arrived.error() == null);
+    }
+
+    private static Reply replyOf(String address, byte[] message) {
+        try {
+            return Envelope.MESSAGE.open("the reply of " + address, message, Reply.class);
+        } catch (CorruptException e) {
+            throw new PeerUnreachableException(address + " does not answer as a coordinator does", e);
+        }
     }
 
     /** A request is passed on once only, so that no copy of it outlives its sender's takeover. */
     public Pending<byte[]> receive(byte[] message) {
         Forwarded forwarded = Envelope.MESSAGE.open("a forwarded request", message, Forwarded.class);
-        return Reply.of(() -> {
-                    if (!head.leads(head.peek())) {
-                        TableState state = head.current();
-                        if (state.sequencer() != null
-                                && state.sequencer().address().equals(peers.self())) {
-                            takeOver(state);
-                        }
-                    }
-                    Leader leader = currentLeader.current();
-                    return carryOut(
-                            forwarded.request(), leader != null && leader.term() == forwarded.term() ? leader : null);
-                })
-                .map(Envelope.MESSAGE::seal);
+        return Reply.of(() -> serve(forwarded)).map(Envelope.MESSAGE::seal);
     }
 
-    public byte[] slotsAfter(String address, Feed.Question question, Duration patience) {
-        return canCall(address) ? peers.slotsAfter(address, table.name(), question, patience) : new byte[0];
+    private Pending<Reply> serve(Forwarded forwarded) {
+        if (!proof.accepts(forwarded.term(), forwarded.proof())) {
+            return Pending.done(Reply.DISOWNED);
+        }
+        if (!head.leads(head.peek())) {
+            TableState state = head.current();
+            if (state.sequencer() != null && state.sequencer().address().equals(peers.self())) {
+                takeOver(state);
+            }
+        }
+        Leader leader = currentLeader.current();
+        if (leader == null || leader.term() != forwarded.term()) {
+            return Pending.done(Reply.DISOWNED);
+        }
+        Request request = forwarded.request();
+        return request == null
+                ? Pending.done(Reply.answering(Request.Answer.of(Request.NOTHING)))
+                : carryOut(request, leader).map(Reply::answering);
+    }
+
+    /** Takes the table over if what answers at the sequencer's address is not the sequencer. */
+    void deposeIfImpostor(Entry.Fence sequencer) {
+        try {
+            if (call(sequencer, null).finish().disowned()) {
+                replace(sequencer);
+            }
+        } catch (PeerRefusalException | PeerUnreachableException e) {
+            deposeIfQuiet(sequencer, platform.nanoTime());
+        }
+    }
+
+    /** For a term that the process at its address has disowned. Usually the log has moved on already. */
+    private void replace(Entry.Fence disowned) {
+        TableState state = head.look();
+        if (state.isSequencedBy(disowned.term())) {
+            LOG.info("{} does not sequence {} of this store.", disowned.address(), table.name());
+            takeOver(state);
+        }
+    }
+
+    public byte[] slotsAfter(String address, Supplier<Feed.Question> question, Duration patience) {
+        return canCall(address) ? peers.slotsAfter(address, table.name(), question.get(), patience) : new byte[0];
     }
 
     public void takeOver(TableState seen) {
@@ -270,11 +324,20 @@ public final class Router {
             String problem;
             try {
                 Reply reply = pending.finish();
-                if (!reply.isStoreTrouble()) {
+                if (reply.disowned()) {
+                    replace(sequencer);
+                    throw new NotSequencerException();
+                } else if (!reply.isStoreTrouble()) {
                     health.heard(sequencer);
                     return reply.valueOrThrow();
                 }
                 problem = reply.detail();
+            } catch (PeerRefusalException e) {
+                if (!deposeIfQuiet(sequencer, startNanos)) {
+                    throw e;
+                }
+                LOG.warn("{} It was replaced as the sequencer of {}.", e.detail(), table.name());
+                throw new NotSequencerException();
             } catch (PeerUnreachableException e) {
                 problem = String.valueOf(e.getMessage());
             }

@@ -27,6 +27,7 @@ public final class SequencerWatch {
     private final Peers peers;
     private Entry.@Nullable Fence watched;
     private Entry.@Nullable Fence witnessed;
+    private Entry.@Nullable Fence questioned;
     private long watchedSinceNanos;
     private long version = -1;
     private long changedNanos;
@@ -61,6 +62,11 @@ public final class SequencerWatch {
             if (!sequencer.equals(witnessed)) {
                 Witnesses.join(storage, sequencer, peers.self());
                 witnessed = sequencer;
+            }
+            // A ping tells only that something lives at the address. A write finds out at once what that is.
+            if (!sequencer.equals(questioned) && hasPassed(STRANGERS_GRACE, watchedSinceNanos)) {
+                router.deposeIfImpostor(sequencer);
+                questioned = sequencer;
             }
             return;
         }

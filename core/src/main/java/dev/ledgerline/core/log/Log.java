@@ -9,6 +9,7 @@ import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and creates one table's slots, and keeps the floor below which they may be gone. Thread-safe. */
@@ -30,6 +32,8 @@ public final class Log {
     private static final String SLOTS = "log/";
     private static final String MARKERS = "terms/";
     private static final String FLOORS = "floor/";
+    private static final Pattern SLOT_NAME = Pattern.compile(SLOTS + "\\d{12}/\\d{12}");
+    private static final Pattern FLOOR_NAME = Pattern.compile(FLOORS + "\\d{12}");
     private static final int SLOTS_PER_FOLDER = 4096;
     private static final int LISTED_SLOTS = 1000;
 
@@ -55,7 +59,7 @@ public final class Log {
     }
 
     /** Whether a later slot shows that the one after {@code slot} was written. Others may just have overtaken it. */
-    public boolean continuesAfter(long slot) {
+    private boolean continuesAfter(long slot) {
         return list(slot + 1, MAX_IN_FLIGHT + 1).stream()
                 .map(this::read)
                 .anyMatch(later -> later != null && later.lastConfirmed() > slot);
@@ -79,9 +83,38 @@ public final class Log {
 
     /** The numbers of up to {@code limit} existing slots, from {@code first} on. */
     public List<Long> list(long first, int limit) {
-        return store.list(SLOTS, first <= 0 ? "" : nameOf(first - 1), limit).stream()
+        return listOwn(SLOTS, first <= 0 ? "" : nameOf(first - 1), limit, SLOT_NAME).stream()
                 .map(name -> Long.parseLong(name.substring(name.lastIndexOf('/') + 1)))
                 .toList();
+    }
+
+    /** Passes over what people and tools have left in the folder. */
+    private List<String> listOwn(String folder, String startAfter, int limit, Pattern form) {
+        List<String> own = new ArrayList<>();
+        for (String after = startAfter; ; ) {
+            int wanted = limit - own.size();
+            List<String> page = store.list(folder, after, wanted);
+            page.stream().filter(form.asMatchPredicate()).forEach(own::add);
+            if (page.size() < wanted || own.size() == limit) {
+                return own;
+            }
+            after = page.get(page.size() - 1);
+        }
+    }
+
+    /** Whether the store holds the slot now, whatever this process remembers. */
+    public boolean isStored(long number) {
+        return watched(() -> store.size(nameOf(number)) >= 0);
+    }
+
+    /** The term of slot 0, a fence that is never deleted, which tells this log from any other. Null if it is lost. */
+    public @Nullable Long origin() {
+        try {
+            Slot first = Envelope.SLOT.read(store, nameOf(0), Slot.class);
+            return first == null ? null : first.term();
+        } catch (CorruptException e) {
+            return null;
+        }
     }
 
     /** Returns null if the slot is absent, which a cache never decides. */
@@ -179,6 +212,8 @@ public final class Log {
      *
      * <p>A remote store is asked for a listing first. A reader that asked for slots in turn would chase a busy log
      * without reaching its end, and on some servers a read of the absent slot holds up the write that fills it.
+     *
+     * @throws CorruptException if slots right behind the absent one show that it was written
      */
     public void readToEnd(long first, Consumer<Slot> reader) {
         Predicate<Slot> all = slot -> {
@@ -186,7 +221,12 @@ public final class Log {
             return true;
         };
         if (!store.isRemote()) {
-            readFrom(first, Long.MAX_VALUE - 1, all);
+            long absent = reader(SlotReader.Use.KEEP, first, first, Long.MAX_VALUE - 1)
+                    .forEachWhile(all);
+            // Listing a directory costs too much for every read.
+            if (isStored(absent + 1)) {
+                requireNoHole(absent);
+            }
             return;
         }
         for (long next = first; ; ) {
@@ -194,9 +234,19 @@ public final class Log {
             List<Long> listed = watched(() -> list(from, LISTED_SLOTS));
             long last = listed.isEmpty() ? from - 1 : listed.get(listed.size() - 1);
             next = reader(SlotReader.Use.KEEP, from, last, last).forEachWhile(all);
-            if (next <= last || listed.size() < LISTED_SLOTS) {
+            if (next <= last) {
+                requireNoHole(next);
+                return;
+            } else if (listed.size() < LISTED_SLOTS) {
                 return;
             }
+        }
+    }
+
+    /** For a slot that was absent a moment ago. Either the log ends there, or it has grown since, or it has a hole. */
+    public void requireNoHole(long absent) {
+        if ((store.isRemote() || !isStored(absent)) && continuesAfter(absent - 1)) {
+            require(absent);
         }
     }
 
@@ -314,7 +364,7 @@ public final class Log {
 
     /** The first slot that cleanup is sure not to have touched. */
     public long floor() {
-        List<String> newest = watched(() -> store.list(FLOORS, "", 1));
+        List<String> newest = watched(() -> listOwn(FLOORS, "", 1, FLOOR_NAME));
         return newest.isEmpty() ? 0 : Ordinals.parseDescending(newest.get(0).substring(FLOORS.length()));
     }
 

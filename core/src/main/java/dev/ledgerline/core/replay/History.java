@@ -190,16 +190,32 @@ public final class History {
         suspects.remove(id);
     }
 
+    /**
+     * For a slot whose successor was absent a moment ago.
+     *
+     * @throws CorruptException if a later slot or a root shows that the successor has been lost
+     */
+    public void requireEnd(long slot) {
+        storage.fetchSideBySide(2, i -> {
+            if (i == 0) {
+                log.requireNoHole(slot + 1);
+            } else if (roots.newestFirst().limit(1).anyMatch(root -> root.slot() > slot)) {
+                log.require(slot + 1);
+            }
+        });
+    }
+
+    public boolean hasRoots() {
+        return roots.newestFirst().findAny().isPresent();
+    }
+
     /** Returns null if cleanup or a new slot overtook the replay. */
     private @Nullable TableState tryNewest(Predicate<RunId> avoided) {
         TableState base = base(roots::newestFirst, avoided);
         long firstNeeded = Math.max(0, base.slot());
         try {
             TableState state = new Replay(storage, log, Transitions.avoiding(storage, avoided), base).toEnd();
-            if (log.continuesAfter(state.slot())) {
-                // Either the log has grown this moment, or it has a hole and this is not its end.
-                log.require(state.slot() + 1);
-            }
+            requireEnd(state.slot());
             return log.floor() > firstNeeded ? null : state;
         } catch (CorruptException e) {
             if (log.floor() > firstNeeded) {

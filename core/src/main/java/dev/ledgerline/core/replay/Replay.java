@@ -84,9 +84,7 @@ public final class Replay {
     /** Folds nothing, so the state grows until it is {@code enough} or has the version of {@code head}. */
     TableState unfoldedUntil(TableState head, Predicate<TableState> enough) {
         return readUntil(
-                slotsUpTo(head),
-                enough.or(at -> at.version() >= head.version()),
-                slot -> state = transitions.apply(state, slot, head.version()));
+                slotsUpTo(head), enough.or(at -> at.version() >= head.version()), slot -> step(slot, head.version()));
     }
 
     private SlotReader slotsUpTo(TableState head) {
@@ -106,8 +104,17 @@ public final class Replay {
         return state;
     }
 
-    private void apply(Slot slot, long lastVersion) {
+    /** A slot is void only if it was in flight at the fence. Otherwise that fence has the place of a slot that was lost. */
+    private void step(Slot slot, long lastVersion) {
+        if (!slot.isFence() && !state.isSequencedBy(slot.term()) && !log.isVoid(slot, 0)) {
+            throw new CorruptException(
+                    Log.nameOf(slot.lastConfirmed()), "slot " + slot.number() + " was written after other contents");
+        }
         state = transitions.apply(state, slot, lastVersion);
+    }
+
+    private void apply(Slot slot, long lastVersion) {
+        step(slot, lastVersion);
         if (!state.upkeep().hasDiverged()) {
             return;
         }

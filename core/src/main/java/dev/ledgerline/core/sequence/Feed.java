@@ -6,11 +6,13 @@ import dev.ledgerline.core.replay.Replay;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a table's sequencer for its last confirmed slots, and answers that question for others. Thread-safe. */
@@ -23,6 +25,7 @@ public final class Feed {
 
     private final TableLog table;
     private final Head head;
+    private final StoreProof proof;
     private final Line line;
     private final LongSupplier spareBytes;
     private final Combiner<Reader> readers;
@@ -32,43 +35,55 @@ public final class Feed {
 
     /** Reaches {@link #answer} in another process. */
     public interface Line {
-        /** Returns no bytes if there is no answer in time. */
-        byte[] ask(String address, Question question, Duration patience);
+        /** Returns no bytes if there is no answer in time. A process that calls nobody does not make the question. */
+        byte[] ask(String address, Supplier<Question> question, Duration patience);
     }
 
     /** To the sequencer of {@code term}: its last confirmed slot, and the slots {@code after} up to that. */
-    public record Question(long term, long after) {}
+    public record Question(long term, long after, long proof) {}
 
     private static final class Reader extends Combiner.Waiter {
         Entry.@Nullable Fence asked;
         long last = -1;
     }
 
-    private Feed(TableLog table, Line line, LongSupplier spareBytes) {
+    private Feed(TableLog table, StoreProof proof, Line line, LongSupplier spareBytes) {
         this.table = table;
         this.head = table.head();
+        this.proof = proof;
         this.line = line;
         this.spareBytes = spareBytes;
         this.readers = new Combiner<>(table.storage().platform(), this::askForAll);
     }
 
     /** Puts a feed in front of the probes of {@code table}. It may keep {@code spareBytes} of slots for followers. */
-    public static Feed attach(TableLog table, Line line, LongSupplier spareBytes) {
-        Feed feed = new Feed(table, line, spareBytes);
+    public static Feed attach(TableLog table, StoreProof proof, Line line, LongSupplier spareBytes) {
+        Feed feed = new Feed(table, proof, line, spareBytes);
         table.head().askSequencerWith(feed::lastSlot);
         return feed;
     }
 
-    /** Tells a follower what comes after its slot, from memory. Returns no bytes unless this process leads in that term. */
+    /**
+     * Tells a follower what comes after its slot, from memory. Returns no bytes unless this process leads in that term,
+     * on the follower's store.
+     */
     public byte[] answer(Question question) {
         Sequencer sequencer = table.leadership().sequencer();
-        if (sequencer == null || sequencer.term() != question.term()) {
+        if (sequencer == null || sequencer.term() != question.term() || !isFromThisStore(question)) {
             return new byte[0];
         }
         RecentSlots recent = sequencer.recent();
         recent.keepAtMost(Math.min(MAX_RECENT_BYTES, spareBytes.getAsLong()));
         long last = head.lastSlot();
         return new SlotBatch(last, recent.endingAt(last, question.after())).encode();
+    }
+
+    private boolean isFromThisStore(Question question) {
+        try {
+            return proof.accepts(question.term(), question.proof());
+        } catch (StoreException e) {
+            return false;
+        }
     }
 
     /** For background work: asks a sequencer that reads have given up on. */
@@ -110,10 +125,20 @@ public final class Feed {
 
     private long ask(TableState known) {
         Entry.Fence sequencer = Objects.requireNonNull(known.sequencer());
-        byte[] answer = line.ask(sequencer.address(), new Question(sequencer.term(), known.slot()), PATIENCE);
+        byte[] answer = answerOf(sequencer, known.slot());
         long last = answer.length == 0 ? -1 : follow(sequencer, answer);
         missed = last < 0 ? sequencer : null;
         return last;
+    }
+
+    private byte[] answerOf(Entry.Fence sequencer, long after) {
+        try {
+            long term = sequencer.term();
+            return line.ask(sequencer.address(), () -> new Question(term, after, proof.present(term)), PATIENCE);
+        } catch (StoreException e) {
+            // A store that takes no write can still be probed.
+            return new byte[0];
+        }
     }
 
     private long follow(Entry.Fence sequencer, byte[] answer) {

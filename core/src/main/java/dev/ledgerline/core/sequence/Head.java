@@ -40,12 +40,16 @@ public final class Head {
 
     private static final Duration LOOKS_APART = Duration.ofMillis(20);
 
+    /** How often a reading of the log also looks for lost slots beyond the next, and for a removed folder. */
+    private static final Duration SURVEY_EVERY = Duration.ofSeconds(1);
+
     private final Storage storage;
     private final Platform platform;
     private final Log log;
     private final History history;
     private final Leadership leadership;
     private final Marker marker;
+    private final Continuity continuity;
     private final Combiner<Probe> probes;
     private final AtomicReference<TableState> state = new AtomicReference<>(TableState.BLANK);
 
@@ -56,6 +60,7 @@ public final class Head {
     private volatile boolean isCoordinator = true;
 
     private volatile long movedNanos;
+    private volatile long surveyedNanos;
     private volatile ToLongFunction<TableState> sequencersWord = known -> -1;
 
     /** One caller's wait for a probe. */
@@ -70,6 +75,7 @@ public final class Head {
         this.history = history;
         this.leadership = leadership;
         this.marker = new Marker(log, platform);
+        this.continuity = new Continuity(log, history);
         this.probes = new Combiner<>(platform, this::runProbe);
     }
 
@@ -141,8 +147,24 @@ public final class Head {
 
     /** The state at the end of the log. It may be ahead of the sequencer, so only a takeover may rest on it. */
     public TableState look() {
+        return look(false);
+    }
+
+    /** Like {@link #look}, for writing a fence: it does all that can be done to tell the end of the log from a hole. */
+    TableState survey() {
+        TableState end = look(true);
+        continuity.requireLastSlot(end);
+        return end;
+    }
+
+    /** Whether the table's folder was removed. This head then refuses everything, and the table must be opened anew. */
+    public boolean isAbandoned() {
+        return continuity.isBroken();
+    }
+
+    private TableState look(boolean mustSurvey) {
         TableState known = peek();
-        TableState end = readToEnd(known);
+        TableState end = readToEnd(known, mustSurvey);
         if (end.slot() > known.slot() && isServable(end)) {
             offer(known, end);
         }
@@ -234,7 +256,7 @@ public final class Head {
     private void catchUp() {
         while (true) {
             TableState known = peek();
-            TableState next = readToEnd(known);
+            TableState next = readToEnd(known, false);
             makeServable(next);
             if (offer(known, next) || peek().slot() >= next.slot()) {
                 return;
@@ -242,15 +264,52 @@ public final class Head {
         }
     }
 
-    private TableState readToEnd(TableState known) {
-        TableState next = known.slot() < 0 ? null : follow(known);
-        return next == null ? history.newest(known.upkeep().damaged(), Set.of()) : next;
+    private TableState readToEnd(TableState known, boolean mustSurvey) {
+        long startNanos = platform.nanoTime();
+        boolean surveys = known.slot() < 0 || mustSurvey || startNanos - surveyedNanos >= SURVEY_EVERY.toNanos();
+        TableState end = known.slot() < 0 ? load(known) : readOn(known, surveys);
+        if (surveys) {
+            surveyedNanos = startNanos;
+        }
+        return end;
+    }
+
+    private TableState load(TableState blank) {
+        TableState end = history.newest(blank.upkeep().damaged(), Set.of());
+        if (end.slot() >= 0) {
+            continuity.begin();
+        }
+        return end;
+    }
+
+    private TableState readOn(TableState known, boolean surveys) {
+        // People remove a dropped table's folder to get the space back, and may use the name again at once.
+        boolean isDropped = known.identity() != null && !known.exists();
+        if (surveys || isDropped) {
+            continuity.check();
+        }
+        if (continuity.isBroken() && known.sequencer() != null) {
+            leadership.end(known.sequencer().term());
+        }
+        continuity.requireUnbroken();
+        if (isDropped) {
+            continuity.requireLastSlot(known);
+        }
+        TableState followed = follow(known, surveys);
+        TableState end = followed == null ? history.newest(known.upkeep().damaged(), Set.of()) : followed;
+        if (end.slot() < known.slot()) {
+            throw CorruptException.missing(Log.nameOf(end.slot() + 1));
+        }
+        return end;
     }
 
     /** Returns null if cleanup or damage means that the log cannot be followed from {@code known}. */
-    private @Nullable TableState follow(TableState known) {
+    private @Nullable TableState follow(TableState known, boolean surveys) {
         try {
             TableState next = new Replay(storage, log, Transitions.trusting(storage), known).toEnd();
+            if (surveys) {
+                history.requireEnd(next.slot());
+            }
             // An absent slot may be one that cleanup freed, and a present one a late write into it. Neither can be if
             // the floor, read afterwards, is still behind. A sequencer need not ask: the slot after its last is either
             // unwritten or a fence, and fences are never deleted.
@@ -258,7 +317,9 @@ public final class Head {
             boolean isOwnEnd = own != null && known.isSequencedBy(own.term()) && own.hasSentNothingAfter(next);
             return isOwnEnd || log.floor() <= known.slot() ? next : null;
         } catch (CorruptException e) {
-            LOG.warn("{} Loading {} again.", e.detail(), storage.store().location());
+            if (log.floor() <= known.slot()) {
+                LOG.warn("{} Loading {} again.", e.detail(), storage.store().location());
+            }
             return null;
         }
     }

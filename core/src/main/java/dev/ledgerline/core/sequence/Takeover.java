@@ -95,6 +95,10 @@ public final class Takeover {
         TableState state = head.peek();
         Sequencer sequencer = leadership.sequencer();
         if (sequencer != null && state.isSequencedBy(sequencer.term())) {
+            if (!state.exists()) {
+                // Its folder may have been removed this moment.
+                head.probe();
+            }
             // The log then names no term whose marker a successor could delete.
             head.marker().revoke(state.sequencer());
             sequencer.submit(draft -> List.of(new Entry.Resigned()));
@@ -121,7 +125,7 @@ public final class Takeover {
     }
 
     private void succeed(Entry.@Nullable Fence predecessor, String address) {
-        TableState state = head.look();
+        TableState state = head.survey();
         if (!Objects.equals(state.sequencer(), predecessor)) {
             head.probe();
             return;

@@ -34,9 +34,14 @@ public final class Witnesses {
         return addresses;
     }
 
+    /** The name of the {@linkplain StoreProof proof} that one process leaves for a term's sequencer. */
+    static String proofOf(long term, long process) {
+        return stem(term) + "." + HexFormat.of().toHexDigits(process);
+    }
+
     public static void keepOnly(Storage storage, Entry.Fence sequencer) {
         List<String> names = storage.store().list(FOLDER, "", 1000).stream()
-                .filter(name -> !name.startsWith(prefix(sequencer)))
+                .filter(name -> !name.startsWith(stem(sequencer.term())))
                 .toList();
         if (!names.isEmpty()) {
             storage.store().delete(names);
@@ -44,6 +49,10 @@ public final class Witnesses {
     }
 
     private static String prefix(Entry.Fence sequencer) {
-        return FOLDER + HexFormat.of().toHexDigits(sequencer.term()) + "-";
+        return stem(sequencer.term()) + "-";
+    }
+
+    private static String stem(long term) {
+        return FOLDER + HexFormat.of().toHexDigits(term);
     }
 }

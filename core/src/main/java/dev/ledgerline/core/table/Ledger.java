@@ -62,8 +62,9 @@ public final class Ledger implements AutoCloseable {
         this.root = root;
         this.resources = resources;
         this.planner = new Planner(resources);
+        long process = resources.platform().randomLong();
         this.tables = new OpenTables(
-                resources, name -> new OpenTable(root, name, resources, planner, peers, this::maxTailBytes));
+                resources, name -> new OpenTable(root, name, resources, planner, peers, process, this::maxTailBytes));
         this.finder = new TableFinder(root, resources, tables);
         this.nextBallastNanos = resources.platform().nanoTime();
     }

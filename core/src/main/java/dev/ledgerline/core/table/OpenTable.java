@@ -14,6 +14,7 @@ import dev.ledgerline.core.cluster.SharedJob;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.sequence.StoreProof;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.Identity;
 import dev.ledgerline.core.state.StateSize;
@@ -48,7 +49,14 @@ final class OpenTable {
 
     private record Measured(Identity identity, long bytes) {}
 
-    OpenTable(Store root, String name, Resources resources, Planner planner, Peers peers, LongSupplier maxTailBytes) {
+    OpenTable(
+            Store root,
+            String name,
+            Resources resources,
+            Planner planner,
+            Peers peers,
+            long process,
+            LongSupplier maxTailBytes) {
         this.table = TableLog.open(root, name, resources);
         if (peers.self().isEmpty()) {
             table.head().serveNoClients();
@@ -59,8 +67,9 @@ final class OpenTable {
         this.recovery = new Recovery(table);
         BackgroundJobs jobs = BackgroundJobs.of(table, planner, maxTailBytes);
         this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs));
-        this.router = new Router(table, peers, currentLeader, recovery);
-        this.feed = Feed.attach(table, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
+        StoreProof proof = new StoreProof(table.storage().store(), process);
+        this.router = new Router(table, peers, proof, currentLeader, recovery);
+        this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
         this.earlyLookup = new EarlyLookup(table, keeper::isLocal);
         this.maintenance = new TableMaintenance(root, table, currentLeader, router, feed, recovery, keeper, peers);

@@ -101,12 +101,13 @@ final class OpenTables {
     /** Null unless it is open. This does not count as asking for it. */
     @Nullable
     OpenTable peek(String name) {
-        return open.get(name);
+        OpenTable table = open.get(name);
+        return table == null || forgetIfAbandoned(table) ? null : table;
     }
 
     OpenTable use(String name) {
         Usage usage = usages.get(name);
-        if (usage == null) {
+        if (usage == null || forgetIfAbandoned(usage.table)) {
             return add(name);
         }
         usage.askedNanos = platform.nanoTime();
@@ -148,6 +149,7 @@ final class OpenTables {
 
     /** Measures every table again, and closes what no longer fits. To be called a few times a second. */
     synchronized void fit() {
+        open.values().forEach(this::forgetIfAbandoned);
         usages.values().forEach(this::measure);
         settle();
     }
@@ -173,7 +175,7 @@ final class OpenTables {
             return usage.table;
         }
         OpenTable revived = stillInUse.remove(name);
-        usage = new Usage(revived == null ? opener.apply(name) : revived);
+        usage = new Usage(revived == null || revived.log().head().isAbandoned() ? opener.apply(name) : revived);
         usage.askedNanos = platform.nanoTime();
         usages.put(name, usage);
         open.put(name, usage.table);
@@ -212,12 +214,25 @@ final class OpenTables {
             if (count() <= ALWAYS_OPEN || usedBytes <= capacityBytes / 8 * 7) {
                 return;
             }
-            String name = idle.table.name();
-            open.remove(name);
-            usedBytes -= Objects.requireNonNull(usages.remove(name)).bytes;
-            stillInUse.put(name, idle.table);
-            disk.release(idle.table.log().storage().store().location() + " ");
+            remove(idle.table);
+            stillInUse.put(idle.table.name(), idle.table);
             crowdedUntilNanos = now + CROWDED_FOR.toNanos();
+        }
+    }
+
+    /** Returns whether its folder was removed, so that the name starts afresh. */
+    private boolean forgetIfAbandoned(OpenTable table) {
+        boolean isAbandoned = table.log().head().isAbandoned();
+        if (isAbandoned) {
+            remove(table);
+        }
+        return isAbandoned;
+    }
+
+    private synchronized void remove(OpenTable table) {
+        if (open.remove(table.name(), table)) {
+            usedBytes -= Objects.requireNonNull(usages.remove(table.name())).bytes;
+            disk.release(table.log().storage().store().location() + " ");
         }
     }
 

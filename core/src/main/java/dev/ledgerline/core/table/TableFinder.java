@@ -1,10 +1,11 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;
@@ -82,8 +83,8 @@ final class TableFinder {
         Summary known = resources.cache().peek(key);
         if (known != null
                 && new Log(Storage.of(root, name, resources))
-                        .list(known.slot + 1, 1)
-                        .isEmpty()) {
+                        .list(known.slot, 2)
+                        .equals(known.slot < 0 ? List.of() : List.of(known.slot))) {
             return known;
         }
         Summary found = Summary.of(TableLog.open(root, name, resources).head().probe());
@@ -119,17 +120,32 @@ final class TableFinder {
         return folder.read(Log.nameOf(0)) != null || !folder.list("", "", 1).isEmpty();
     }
 
-    /** A table whose log is damaged counts, so that it cannot hide the others. Its own calls report the damage. */
+    /** A table that cannot be read counts, so that it cannot hide the others. Its own calls report the cause. */
     private boolean exists(String name) {
         try {
             return summarize(name).id != null;
-        } catch (CorruptException e) {
-            return true;
+        } catch (LedgerlineException e) {
+            return unlessPassing(e, true);
         }
     }
 
+    private boolean canBeOpened(String name) {
+        try {
+            return hasLog(name);
+        } catch (LedgerlineException e) {
+            return unlessPassing(e, false);
+        }
+    }
+
+    private static boolean unlessPassing(LedgerlineException failure, boolean answer) {
+        if (failure.code() == ErrorCode.BUSY) {
+            throw failure;
+        }
+        return answer;
+    }
+
     private Stream<String> closed(Stream<String> names) {
-        return names.filter(name -> tables.peek(name) == null && hasLog(name));
+        return names.filter(name -> tables.peek(name) == null && canBeOpened(name));
     }
 
     private Stream<String> folders() {

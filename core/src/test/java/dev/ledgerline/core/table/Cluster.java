@@ -22,6 +22,7 @@ import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -129,6 +130,9 @@ final class Cluster implements AutoCloseable {
         Link link = Delivery::arrive;
         Link feedLink = Delivery::arrive;
 
+        /** Who answers this process at an address, whatever their own address and store. */
+        final Map<String, Node> aliases = new HashMap<>();
+
         boolean hearsPings = true;
         boolean isMendedJustInTime;
 
@@ -227,6 +231,9 @@ final class Cluster implements AutoCloseable {
         }
 
         private Ledger at(String peer) {
+            if (aliases.containsKey(peer)) {
+                return aliases.get(peer).ledger;
+            }
             return nodes.stream()
                     .filter(node -> node.address.equals(peer))
                     .reduce((older, newer) -> newer)

@@ -2,6 +2,7 @@ package dev.ledgerline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.store.StoreStep;
 import java.util.ArrayList;
@@ -56,7 +57,8 @@ class RemoteProbeTest {
                     () -> cluster.store.delete(cluster.objects(Log.nameOf(known + 2))));
             List<Long> read = new ArrayList<>();
 
-            log.readToEnd(known + 1, slot -> read.add(slot.number()));
+            Refusals.assertRefused(ErrorCode.CORRUPT, () -> log.readToEnd(known + 1, slot -> read.add(slot.number())))
+                    .hasMessageContaining(Log.nameOf(known + 2));
 
             assertThat(read).containsExactly(known + 1);
         }

@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.ServerTiming;
+import dev.ledgerline.core.cluster.PeerRefusalException;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.runtime.Pending;
@@ -110,7 +111,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
     /** A call that is merely late is left to finish, which keeps its connection. */
     @Override
     public byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
-        String query = "?term=" + question.term() + "&after=" + question.after();
+        String query = "?term=" + question.term() + "&after=" + question.after() + "&proof=" + question.proof();
         Request request = newRequest(address, table, PeerRoutes.SLOTS + query)
                 .tag(PeerRoutes.SLOTS)
                 .timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
@@ -206,9 +207,10 @@ public final class HttpPeers implements Peers, AutoCloseable {
         }
         return switch (reply.getStatus()) {
             case 401, 403 ->
-                LedgerlineException.busy(story + " All coordinators must accept each other's first admin token.");
+                new PeerRefusalException(story + " All coordinators must accept each other's first admin token.");
             case 413 -> LedgerlineException.tooLarge(story);
-            case 400, 503 -> LedgerlineException.busy(story);
+            case 400 -> new PeerRefusalException(story);
+            case 503 -> LedgerlineException.busy(story);
             default -> new LedgerlineException(ErrorCode.OUTCOME_UNKNOWN, story);
         };
     }

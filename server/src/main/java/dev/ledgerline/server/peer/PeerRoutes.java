@@ -27,13 +27,19 @@ public record PeerRoutes(Ledger ledger, Lane lane, Lane followers) {
         return List.of(
                 Route.of("peerPing", "GET " + PING, Role.ANYONE, this::ping),
                 Route.of("peerCall", "POST " + TABLES + "{table}", Role.ADMIN, this::call),
-                Route.of("peerSlots", "GET " + TABLES + "{table}" + SLOTS + "?term&after", Role.ADMIN, this::slots));
+                Route.of(
+                        "peerSlots",
+                        "GET " + TABLES + "{table}" + SLOTS + "?term&after&proof",
+                        Role.ADMIN,
+                        this::slots));
     }
 
     private void slots(Exchange exchange) {
         Parameters query = exchange.query();
-        Feed.Question question =
-                new Feed.Question(query.number("term", Long.MIN_VALUE, Long.MAX_VALUE), query.number("after"));
+        Feed.Question question = new Feed.Question(
+                query.number("term", Long.MIN_VALUE, Long.MAX_VALUE),
+                query.number("after"),
+                query.number("proof", Long.MIN_VALUE, Long.MAX_VALUE));
         exchange.runIn(
                 followers, () -> exchange.send(200, MediaTypes.BYTES, ledger.slotsAfter(exchange.table(), question)));
     }

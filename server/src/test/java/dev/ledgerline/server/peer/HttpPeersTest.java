@@ -73,7 +73,7 @@ class HttpPeersTest {
             assertThatThrownBy(() -> peers.call(address, "t", MESSAGE).finish())
                     .isInstanceOf(PeerUnreachableException.class);
             assertThat(peers.isAlive(address)).isFalse();
-            assertThat(peers.slotsAfter(address, "t", new Feed.Question(1, 0), Duration.ofMillis(10)))
+            assertThat(peers.slotsAfter(address, "t", new Feed.Question(1, 0, 0), Duration.ofMillis(10)))
                     .isEmpty();
         }
     }
@@ -96,7 +96,7 @@ class HttpPeersTest {
     @Test
     void aReleaseThatTellsNoSlotsGivesNoAnswer() {
         String address = serve(Exchange::sendNoContent, HttpPeersTest::refuse);
-        assertThat(peers.slotsAfter(address, "t", new Feed.Question(-1, 0), Duration.ofMinutes(1)))
+        assertThat(peers.slotsAfter(address, "t", new Feed.Question(-1, 0, 0), Duration.ofMinutes(1)))
                 .isEmpty();
     }
 

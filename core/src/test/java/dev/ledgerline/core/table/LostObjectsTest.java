@@ -1,0 +1,190 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.table.Cluster.Node;
+import dev.ledgerline.core.table.Model.Edit;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A missing object is never taken for the end of the log. */
+class LostObjectsTest {
+    private static final String FOLDER = TableFixture.NAME + "/_ledgerline/";
+
+    @ParameterizedTest(name = "remote: {0}, {1} lost, {2} ms later")
+    @CsvSource({"false,1,0", "true,1,0", "true,5,0", "false,5,1000"})
+    void aFollowerServesNothingFromBeforeAHole(boolean remote, int lost, int millis) {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node behind = followerBehind(cluster, remote);
+            Map<String, byte[]> backup = loseNext(cluster, behind, lost);
+            cluster.clock.advance(Duration.ofMillis(millis));
+            // The sequencer is dead.
+            behind.feedLink = delivery -> new byte[0];
+
+            assertRefused(ErrorCode.CORRUPT, behind::version);
+
+            backup.forEach((name, bytes) -> cluster.store.objects().create(name, ByteBuffer.wrap(bytes)));
+            behind.assertCurrent();
+        }
+    }
+
+    @ParameterizedTest(name = "remote: {0}, {1} lost")
+    @CsvSource({"false,1", "false,5", "true,1", "true,5"})
+    void noFenceGoesIntoAHole(boolean remote, int lost) {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node behind = followerBehind(cluster, remote);
+            TableState seen = behind.table().log().head().peek();
+            loseNext(cluster, behind, lost);
+            List<String> before = cluster.objects("log/");
+
+            assertRefused(ErrorCode.CORRUPT, () -> behind.table().router().takeOver(seen));
+
+            assertThat(cluster.objects("log/")).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aFenceThatWentIntoAHoleIsDamage() {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node behind = followerBehind(cluster, false);
+            TableState at = behind.table().log().head().peek();
+            loseNext(cluster, behind, 1);
+            Entry fence = new Entry.Fence(7, "b", false, false);
+            behind.table()
+                    .log()
+                    .log()
+                    .fill(new Slot(at.slot() + 1, 7, at.version(), at.version(), at.timeMillis(), 0, List.of(fence)));
+
+            assertRefused(ErrorCode.CORRUPT, () -> cluster.start().version())
+                    .hasMessageContaining(Log.nameOf(at.slot() + 1));
+        }
+    }
+
+    @Test
+    void aFollowerThatCleanupPassedCatchesUpThoughTheFloorIsLost() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Node a = cluster.start("a");
+            a.append(1);
+            Node behind = cluster.start();
+            behind.assertCurrent();
+            a.outliveRetention();
+            assertThat(cluster.objects("floor/")).isNotEmpty();
+            cluster.store.objects().delete(cluster.objects("floor/"));
+
+            behind.assertCurrent();
+            behind.append(1);
+            cluster.assertDurable();
+        }
+    }
+
+    @Test
+    void aRootShowsThatTheLogWentOn() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Node a = cluster.start("a");
+            a.append(1);
+            Node behind = cluster.start();
+            behind.assertCurrent();
+            a.append(5);
+            loseNext(cluster, behind, 100);
+            cluster.clock.advance(Duration.ofSeconds(1));
+
+            behind.assertCurrent();
+        }
+    }
+
+    @Test
+    void aFolderWhoseLogIsNotYetCopiedUpToItsRootIsNotFenced() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            cluster.start("a").append(6);
+            List<String> slots = cluster.objects("log/");
+            cluster.store.objects().delete(slots.subList(3, slots.size()));
+
+            assertRefused(ErrorCode.CORRUPT, () -> cluster.start().send(Edit.add("x", 1), CommitOptions.NONE));
+
+            assertThat(cluster.objects("log/")).hasSize(3);
+        }
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void aNameWhoseFolderWasRemovedStartsAfreshEverywhere(boolean remote) {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node a = remote ? cluster.startRemote("a") : cluster.start("a");
+            Node b = remote ? cluster.startRemote("b") : cluster.start("b");
+            a.send(Edit.add("old", 1), CommitOptions.NONE);
+            b.table().drop();
+            assertThat(b.ledger.tables()).isEmpty();
+            cluster.store.objects().delete(cluster.objects(""));
+
+            assertRefused(ErrorCode.BUSY, () -> a.ledger.create(TableFixture.NAME, Cluster.DEFINITION));
+            a.ledger.create(TableFixture.NAME, TableFixture.DEFINITION);
+            a.append(20);
+
+            assertRefused(ErrorCode.BUSY, b::version);
+            b.assertCurrent();
+            b.append(1);
+            cluster.assertDurable();
+        }
+    }
+
+    @Test
+    void strayFilesAmongSlotsAndFloorsArePassedOver() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Node node = cluster.start("a");
+            node.append(1);
+            List<String> slots = cluster.objects("log/");
+            for (String stray : List.of(
+                    slots.get(1) + ".damaged",
+                    FOLDER + "log/notes.txt",
+                    FOLDER + "log/99",
+                    FOLDER + "floor/.DS_Store")) {
+                cluster.store.objects().create(stray, ByteBuffer.allocate(1));
+            }
+
+            node.outliveRetention();
+
+            assertThat(node.ledger.status().get(0).maintenanceFailures()).isZero();
+            assertThat(cluster.start().ledger.tables()).containsExactly(TableFixture.NAME);
+            cluster.assertDurable();
+        }
+    }
+
+    private static Cluster withoutCheckpoints() {
+        return new Cluster(TableFixture.DEFINITION);
+    }
+
+    private static Node followerBehind(Cluster cluster, boolean remote) {
+        Node a = remote ? cluster.startRemote("a") : cluster.start("a");
+        Node b = remote ? cluster.startRemote("b") : cluster.start("b");
+        a.append(5);
+        b.assertCurrent();
+        a.append(20);
+        return b;
+    }
+
+    /** Deletes the slots that {@code node} would read next, and returns them. */
+    private static Map<String, byte[]> loseNext(Cluster cluster, Node node, int count) {
+        long last = node.table().log().head().peek().slot();
+        Map<String, byte[]> lost = LongStream.rangeClosed(last + 1, last + count)
+                .mapToObj(slot -> FOLDER + Log.nameOf(slot))
+                .filter(name -> cluster.store.objects().size(name) >= 0)
+                .collect(Collectors.toMap(name -> name, cluster.store.objects()::read));
+        cluster.store.objects().delete(List.copyOf(lost.keySet()));
+        return lost;
+    }
+}
