@@ -61,7 +61,8 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
     /** Has executors fetch the replaced files once more, and write them down as runs of removes. */
     private List<Change> removals() {
         FileSelection replaced = effect.replaced();
-        return replaced == null ? List.of() : onExecutors(replaced.slices(), Commit::remove);
+        PartitionFilter partitions = effect.partitions();
+        return replaced == null ? List.of() : onExecutors(replaced.slices(), slice -> remove(slice, partitions));
     }
 
     /** Has executors merge the runs of a job with many tasks into fewer. */
@@ -89,8 +90,9 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
                 .toList();
     }
 
-    private static Handle remove(Slice slice) {
-        List<DataFile> files = slice.fetch();
+    private static Handle remove(Slice slice, PartitionFilter partitions) {
+        List<DataFile> files =
+                slice.fetch().stream().filter(partitions::holdsFor).toList();
         return new TableStore(slice.table()).record(change -> files.forEach(file -> change.remove(file.path())));
     }
 }

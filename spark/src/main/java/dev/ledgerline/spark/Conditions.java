@@ -56,10 +56,27 @@ final class Conditions {
         return all.isEmpty() ? null : all.toString();
     }
 
-    /** Whether the plan for {@code filters} holds exactly the files all of whose rows pass. */
-    boolean selectWholeFiles(Filter[] filters) {
+    /** The same for predicates that select whole files. A plan knows nothing of the padding of a CHAR column. */
+    @Nullable
+    String coverWholeFiles(Predicate[] predicates) {
+        return toSql(Stream.of(filtersOf(predicates))
+                .filter(filter -> Stream.of(filter.v2references())
+                        .allMatch(column -> Schemas.charLength(layout.schema().apply(column[0]))
+                                .isEmpty()))
+                .toArray(Filter[]::new));
+    }
+
+    private static Filter[] filtersOf(Predicate[] predicates) {
+        return FixedSettings.apply(() -> PredicateUtils.toV1(predicates));
+    }
+
+    /** Whether {@code predicates} only compare partition columns with values, so that all rows of a file fare alike. */
+    boolean selectWholeFiles(Predicate[] predicates) {
+        if (!becomeFiltersWhole(predicates)) {
+            return false;
+        }
         long length = 0;
-        for (Filter filter : filters) {
+        for (Filter filter : filtersOf(predicates)) {
             Optional<String> sql = translate(filter, 0);
             if (sql.isEmpty() || !Stream.of(filter.v2references()).allMatch(this::isPartitionColumn)) {
                 return false;
@@ -70,7 +87,7 @@ final class Conditions {
     }
 
     /** Spark turns an OR into one of its sides if it has no filter for the other, and does not say so. */
-    static boolean becomeFiltersWhole(Predicate[] predicates) {
+    private static boolean becomeFiltersWhole(Predicate[] predicates) {
         return Stream.of(predicates)
                 .allMatch(predicate -> PredicateUtils.toV1(predicate).isDefined()
                         && becomeFiltersWhole(Stream.of(predicate.children())

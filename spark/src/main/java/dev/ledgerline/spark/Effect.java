@@ -9,32 +9,37 @@ import org.jspecify.annotations.Nullable;
  * What a write does besides adding its files.
  *
  * @param operation its name in the table's history
- * @param readVersion the version whose rows it depends on, if any. Only then can it conflict
- * @param replaced the files that it removes
+ * @param read the files whose rows it depends on, if any. Only then can it conflict
+ * @param replaced the files that it removes, as far as they are in {@code partitions}
  */
 record Effect(
-        String operation,
-        @Nullable Long readVersion,
-        @Nullable FileSelection replaced) {
+        String operation, @Nullable Read read, @Nullable FileSelection replaced, PartitionFilter partitions) {
     /** The condition travels in a URL. Leaving it out only makes conflicts more likely. */
     private static final int LONGEST_STATED_CONDITION_BYTES = 1500;
 
     static Effect append() {
-        return new Effect("append", null, null);
+        return new Effect("append", null, null, PartitionFilter.ALL);
     }
 
     static Effect appendAfterReading(long version) {
-        return new Effect("merge", version, null);
+        return new Effect("merge", new Read(version, version, null), null, PartitionFilter.ALL);
     }
 
-    static Effect replacing(String operation, FileSelection files) {
-        return new Effect(operation, files.table().version(), files);
+    static Effect replacing(String operation, FileSelection files, PartitionFilter partitions) {
+        return new Effect(operation, Read.of(files), files, partitions);
+    }
+
+    Effect alsoReading(Read more) {
+        return new Effect(operation, read == null ? more : read.and(more), replaced, partitions);
     }
 
     CommitOptions stateIn(CommitOptions options) {
-        String where = replaced == null ? null : replaced.where();
-        boolean fits = where != null && where.getBytes(UTF_8).length <= LONGEST_STATED_CONDITION_BYTES;
         CommitOptions named = options.withOperation(operation);
-        return readVersion == null ? named : named.withReadVersion(readVersion).withWhere(fits ? where : null);
+        if (read == null) {
+            return named;
+        }
+        String where = read.where();
+        boolean fits = where != null && where.getBytes(UTF_8).length <= LONGEST_STATED_CONDITION_BYTES;
+        return named.withReadVersion(read.oldest()).withWhere(fits ? where : null);
     }
 }

@@ -76,12 +76,15 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         if (!version.matches("[0-9]{1,18}")) {
             throw LedgerlineException.badRequest("VERSION AS OF takes a version's number, not '" + version + "'.");
         }
-        return load(table, At.version(Long.parseLong(version)), LedgerlineTable.Purpose.READ);
+        return load(table, At.version(Long.parseLong(version)), LedgerlineTable.Purpose.TIME_TRAVEL);
     }
 
     @Override
     public Table loadTable(Identifier table, long micros) {
-        return load(table, At.timestamp(Instant.EPOCH.plus(micros, ChronoUnit.MICROS)), LedgerlineTable.Purpose.READ);
+        return load(
+                table,
+                At.timestamp(Instant.EPOCH.plus(micros, ChronoUnit.MICROS)),
+                LedgerlineTable.Purpose.TIME_TRAVEL);
     }
 
     private LedgerlineTable load(Identifier table, LedgerlineTable.Purpose purpose) throws NoSuchTableException {

@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.Set;
 import org.apache.spark.sql.connector.catalog.CatalogV2Util;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.MetadataColumn;
-import org.apache.spark.sql.connector.catalog.SupportsDelete;
+import org.apache.spark.sql.connector.catalog.SupportsDeleteV2;
 import org.apache.spark.sql.connector.catalog.SupportsMetadataColumns;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.SupportsRowLevelOperations;
@@ -23,16 +24,16 @@ import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.RowLevelOperationBuilder;
 import org.apache.spark.sql.connector.write.RowLevelOperationInfo;
 import org.apache.spark.sql.connector.write.WriteBuilder;
-import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
 /** A table at the version that was current when Spark loaded it, so all scans of one statement see the same files. */
 final class LedgerlineTable
-        implements SupportsRead, SupportsWrite, SupportsRowLevelOperations, SupportsDelete, SupportsMetadataColumns {
+        implements SupportsRead, SupportsWrite, SupportsRowLevelOperations, SupportsDeleteV2, SupportsMetadataColumns {
 
     enum Purpose {
         READ,
+        TIME_TRAVEL,
         WRITE
     }
 
@@ -42,7 +43,8 @@ final class LedgerlineTable
     private volatile Purpose purpose;
 
     LedgerlineTable(Cluster cluster, String name, TableInfo info, Purpose purpose) {
-        this.ref = new TableRef(cluster, name, info.id(), info.location(), info.version());
+        this.ref =
+                new TableRef(cluster, name, info.id(), info.location(), info.version(), purpose == Purpose.TIME_TRAVEL);
         this.layout = new Layout(Schemas.toSpark(info.schema()), info.partitionBy());
         this.definition = info.definition();
         this.purpose = purpose;
@@ -76,7 +78,18 @@ final class LedgerlineTable
      */
     @Override
     public @Nullable String version() {
-        return purpose == Purpose.READ ? Long.toString(ref.version()) : null;
+        return purpose == Purpose.WRITE ? null : Long.toString(ref.version());
+    }
+
+    /** Spark loads a table anew for each query, and uses a cached frame only if the tables are equal. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof LedgerlineTable table && ref.equals(table.ref);
+    }
+
+    @Override
+    public int hashCode() {
+        return ref.hashCode();
     }
 
     @Override
@@ -129,41 +142,53 @@ final class LedgerlineTable
 
     /** Spark runs a MERGE that only inserts as an append, which shows only in that it has read its own target. */
     private Effect appending() {
-        return RunningStatement.versionRead(ref).map(Effect::appendAfterReading).orElseGet(Effect::append);
+        return RunningStatement.read(ref)
+                .map(read -> Effect.appendAfterReading(read.oldest()))
+                .orElseGet(Effect::append);
     }
 
     @Override
     public RowLevelOperationBuilder newRowLevelOperationBuilder(RowLevelOperationInfo info) {
         // Spark loads a target as if to read it when it has added columns, or reaches it through a view.
         purpose = Purpose.WRITE;
+        Replanning.install();
         return () -> new Rewrite(this, info.command());
     }
 
     @Override
     public boolean canDeleteWhere(Predicate[] predicates) {
-        return Conditions.becomeFiltersWhole(predicates) && SupportsDelete.super.canDeleteWhere(predicates);
+        return new Conditions(layout).selectWholeFiles(predicates);
     }
 
     @Override
-    public boolean canDeleteWhere(Filter[] filters) {
-        return new Conditions(layout).selectWholeFiles(filters);
-    }
-
-    @Override
-    public void deleteWhere(Filter[] filters) {
-        new Commit(ref, Effect.replacing("delete", wholeFiles(ref, filters)), List.of()).apply(CommitOptions.NONE);
+    public void deleteWhere(Predicate[] predicates) {
+        new Commit(ref, removing("delete", ref, predicates), List.of()).apply(CommitOptions.NONE);
     }
 
     /**
      * If the new rows were made from this table, removes the files of the very version that they were made from. At any
      * other, an append in between would be lost or doubled.
      */
-    Effect overwriting(Filter[] filters) {
-        TableRef read = RunningStatement.versionRead(ref).map(ref::at).orElse(ref);
-        return Effect.replacing("overwrite", wholeFiles(read, filters));
+    Effect overwriting(Predicate[] predicates) {
+        Read read = RunningStatement.read(ref).orElse(null);
+        if (read == null) {
+            return removing("overwrite", ref, predicates);
+        }
+        if (read.oldest() != read.newest()) {
+            throw LedgerlineException.conflict(
+                    "These rows were made from both version " + read.oldest() + " and version " + read.newest() + " of "
+                            + name() + ", so what was written in between would be lost or doubled. Nothing was"
+                            + " committed. Make them again from one version.",
+                    read.newest());
+        }
+        return removing("overwrite", ref.at(read.oldest()), predicates).alsoReading(read);
     }
 
-    private FileSelection wholeFiles(TableRef version, Filter[] filters) {
-        return FileSelection.plan(version, new Conditions(layout).toSql(filters), CaseInsensitiveStringMap.empty());
+    private Effect removing(String operation, TableRef version, Predicate[] predicates) {
+        String where = new Conditions(layout).coverWholeFiles(predicates);
+        return Effect.replacing(
+                operation,
+                FileSelection.plan(version, where, CaseInsensitiveStringMap.empty()),
+                PartitionFilter.of(predicates, layout));
     }
 }

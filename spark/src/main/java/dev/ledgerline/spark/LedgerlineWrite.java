@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.distributions.Distribution;
 import org.apache.spark.sql.connector.distributions.Distributions;
 import org.apache.spark.sql.connector.expressions.Expression;
@@ -17,17 +18,17 @@ import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.RequiresDistributionAndOrdering;
-import org.apache.spark.sql.connector.write.SupportsOverwrite;
+import org.apache.spark.sql.connector.write.SupportsOverwriteV2;
 import org.apache.spark.sql.connector.write.Write;
 import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
-import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.jspecify.annotations.Nullable;
 
 /** One write, on the driver. Executors each write files and a run; one commit then names the runs. */
-final class LedgerlineWrite implements SupportsOverwrite, RequiresDistributionAndOrdering {
+final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistributionAndOrdering {
     private final LedgerlineTable table;
     private final LogicalWriteInfo info;
     private final Supplier<Effect> effect;
@@ -58,13 +59,8 @@ final class LedgerlineWrite implements SupportsOverwrite, RequiresDistributionAn
     }
 
     @Override
-    public WriteBuilder overwrite(Filter[] filters) {
-        return new LedgerlineWrite(table, info, () -> table.overwriting(filters), true);
-    }
-
-    @Override
-    public WriteBuilder truncate() {
-        return overwrite(new Filter[0]);
+    public WriteBuilder overwrite(Predicate[] predicates) {
+        return new LedgerlineWrite(table, info, () -> table.overwriting(predicates), true);
     }
 
     @Override
@@ -122,13 +118,21 @@ final class LedgerlineWrite implements SupportsOverwrite, RequiresDistributionAn
 
         @Override
         public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo tasks) {
+            // After a restart it cuts its epochs anew, so an epoch's number does not tell which rows the table has.
+            if (Boolean.parseBoolean(SparkSession.active()
+                    .sparkContext()
+                    .getLocalProperty(StreamExecution.IS_CONTINUOUS_PROCESSING()))) {
+                throw LedgerlineException.badRequest(
+                        "Continuous processing cannot append each row exactly once. Use a trigger with micro-batches.");
+            }
             return StreamWriters.of(table, info);
         }
 
         @Override
         public void commit(WriterCommitMessage[] results) {
+            Effect decided = effect.get();
             triedEpoch = 0L;
-            new Commit(table.ref(), effect.get(), Handle.among(results)).apply(CommitOptions.NONE);
+            new Commit(table.ref(), decided, Handle.among(results)).apply(CommitOptions.NONE);
         }
 
         @Override

@@ -34,6 +34,7 @@ final class PartitionText {
     }
 
     private static Object cast(Object value, DataType from, DataType to) {
-        return new Cast(new Literal(value, from), to, Option.apply("UTC"), EvalMode.ANSI()).eval(InternalRow.empty());
+        return FixedSettings.apply(() ->
+                new Cast(new Literal(value, from), to, Option.apply("UTC"), EvalMode.ANSI()).eval(InternalRow.empty()));
     }
 }

@@ -1,9 +1,12 @@
 package dev.ledgerline.spark;
 
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.read.Scan;
-import org.apache.spark.sql.connector.read.SupportsPushDownFilters;
 import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
+import org.apache.spark.sql.execution.datasources.DataSourceStrategy$;
+import org.apache.spark.sql.internal.connector.SupportsPushDownCatalystFilters;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
@@ -12,9 +15,11 @@ import org.apache.spark.sql.types.FloatType;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
+import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.OptionConverters;
 
 /** Collects the filters and columns that Spark pushes down. */
-final class PlanBuilder implements SupportsPushDownFilters, SupportsPushDownRequiredColumns {
+final class PlanBuilder implements SupportsPushDownCatalystFilters, SupportsPushDownRequiredColumns {
     private final LedgerlineTable table;
     private final CaseInsensitiveStringMap options;
     private final Conditions conditions;
@@ -31,18 +36,25 @@ final class PlanBuilder implements SupportsPushDownFilters, SupportsPushDownRequ
         this.columns = table.layout().schema();
     }
 
-    /** Returns them all, since a plan rules out files and Spark must still test rows. */
+    /**
+     * Returns them all, since a plan rules out files and Spark must still test rows. They are translated here, since
+     * Spark would do that under the session's settings.
+     */
     @Override
-    public Filter[] pushFilters(Filter[] filters) {
-        this.filters = filters;
-        return filters;
+    public Seq<Expression> pushFilters(Seq<Expression> tests) {
+        filters = Trees.list(tests).stream()
+                .map(test -> FixedSettings.apply(() -> DataSourceStrategy$.MODULE$.translateFilter(test, true)))
+                .flatMap(filter -> OptionConverters.toJava(filter).stream())
+                .toArray(Filter[]::new);
+        return tests;
     }
 
     @Override
-    public Filter[] pushedFilters() {
+    public Predicate[] pushedFilters() {
         return Stream.of(filters)
                 .filter(filter -> conditions.toSql(new Filter[] {filter}) != null)
-                .toArray(Filter[]::new);
+                .map(Filter::toV2)
+                .toArray(Predicate[]::new);
     }
 
     @Override
@@ -52,6 +64,7 @@ final class PlanBuilder implements SupportsPushDownFilters, SupportsPushDownRequ
 
     @Override
     public Scan build() {
+        Provenance.watch(table.ref());
         FileSelection files = FileSelection.plan(table.ref(), conditions.toSql(filters), options);
         if (rewrite != null) {
             return rewrite.scanOf(files, new ReadColumns(table.layout(), columns));

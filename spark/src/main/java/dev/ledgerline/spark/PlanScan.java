@@ -1,5 +1,7 @@
 package dev.ledgerline.spark;
 
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.connector.read.Batch;
@@ -74,5 +76,22 @@ class PlanScan implements SupportsReportStatistics, Batch {
 
     boolean rewritesFiles() {
         return false;
+    }
+
+    /** Lets Spark run a subquery once that a query uses twice. A rewrite's scan narrows, and so is like no other. */
+    @Override
+    public final boolean equals(@Nullable Object other) {
+        return this == other
+                || (other instanceof PlanScan scan
+                        && !rewritesFiles()
+                        && !scan.rewritesFiles()
+                        && files.equals(scan.files)
+                        && columns.equals(scan.columns)
+                        && Arrays.equals(rowGroupFilters, scan.rowGroupFilters));
+    }
+
+    @Override
+    public final int hashCode() {
+        return Objects.hash(files.table(), files.where(), columns);
     }
 }

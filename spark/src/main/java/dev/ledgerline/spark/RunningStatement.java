@@ -1,33 +1,60 @@
 package dev.ledgerline.spark;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
+import org.apache.spark.sql.execution.ExternalRDD;
+import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
-import scala.runtime.BoxedUnit;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import org.jspecify.annotations.Nullable;
 
 /** The statement that this thread of the driver is running. Spark tells a write nothing of where its rows came from. */
 final class RunningStatement {
     private RunningStatement() {}
 
+    static Optional<QueryExecution> find() {
+        return Optional.ofNullable(
+                        SparkSession.active().sparkContext().getLocalProperty(SQLExecution.EXECUTION_ID_KEY()))
+                .map(id -> SQLExecution.getQueryExecution(Long.parseLong(id)));
+    }
+
     /**
-     * The version at which the statement's query reads {@code table}, apart from time travel. Spark loads a source anew
-     * just before it runs, or takes it from its cache, so that may be later or earlier than the target's.
+     * What the statement's queries read of {@code table}, apart from time travel and from the files that it rewrites.
+     * Spark loads a source anew just before it runs, or takes it from its cache, so that may be at a later or an earlier
+     * version than the target's.
      */
-    static Optional<Long> versionRead(TableRef table) {
-        String execution = SparkSession.active().sparkContext().getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
-        List<Long> versions = new ArrayList<>();
-        SQLExecution.getQueryExecution(Long.parseLong(execution)).normalized().foreachWithSubqueries(node -> {
-            if (node instanceof DataSourceV2Relation relation
-                    && relation.timeTravelSpec().isEmpty()
-                    && relation.table() instanceof LedgerlineTable source
-                    && source.id().equals(table.id())) {
-                versions.add(source.ref().version());
-            }
-            return BoxedUnit.UNIT;
-        });
-        return versions.stream().min(Long::compare);
+    static Optional<Read> read(TableRef table) {
+        QueryExecution statement = find().orElseThrow();
+        List<Long> versions = Provenance.of(statement, table.id()).stream()
+                .map(TableRef::version)
+                .sorted()
+                .toList();
+        return versions.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Read(versions.get(0), versions.get(versions.size() - 1), where(statement, table)));
+    }
+
+    /** Rows that were made earlier may be from any file. So may those of a scan that Spark found no need for. */
+    private static @Nullable String where(QueryExecution statement, TableRef table) {
+        List<LeafNode> leaves = Trees.nodes(statement.optimizedPlan(), LeafNode.class);
+        if (leaves.stream()
+                .anyMatch(leaf -> leaf instanceof LogicalRDD
+                        || leaf instanceof ExternalRDD
+                        || leaf instanceof InMemoryRelation)) {
+            return null;
+        }
+        return Read.anyOf(leaves.stream()
+                .flatMap(leaf -> leaf instanceof DataSourceV2ScanRelation relation
+                                && relation.scan() instanceof PlanScan scan
+                                && scan.files().table().id().equals(table.id())
+                        ? Stream.of(scan.files())
+                        : Stream.empty())
+                .<@Nullable String>map(FileSelection::where)
+                .toList());
     }
 }

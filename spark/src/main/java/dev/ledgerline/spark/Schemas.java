@@ -3,23 +3,29 @@ package dev.ledgerline.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.Field;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
 import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.CharType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import scala.jdk.javaapi.OptionConverters;
 
 /** Translates schemas. Ledgerline spells them as Delta Lake does, which is as Spark does. */
 final class Schemas {
+    private static final String COLUMN_MAPPING = "delta.columnMapping.";
+
     private Schemas() {}
 
     static StructType toSpark(List<Field> fields) {
@@ -34,7 +40,18 @@ final class Schemas {
                     "Ledgerline orders strings by their bytes, so a column cannot have a collation.");
         }
         JsonNode struct = Json.readRequest(plain.json().getBytes(UTF_8), JsonNode.class);
+        // A query's columns carry the storage names of their sources, which two of them may share.
+        for (JsonNode metadata : struct.findValues("metadata")) {
+            ((ObjectNode) metadata).properties().removeIf(entry -> entry.getKey()
+                    .startsWith(COLUMN_MAPPING));
+        }
         return List.of(Json.readRequest(Json.toBytes(struct.path("fields")), Field[].class));
+    }
+
+    /** The n of a CHAR(n) column. */
+    static Optional<Integer> charLength(StructField column) {
+        return OptionConverters.toJava(CharVarcharUtils.getRawType(column.metadata()))
+                .map(type -> type instanceof CharType padded ? padded.length() : null);
     }
 
     static StructType select(StructType schema, List<String> names) {

@@ -2,29 +2,25 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.client.DataFile;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReader;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
-import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetScan;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
-import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
 import org.apache.spark.unsafe.types.UTF8String;
 import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
-import scala.Option;
 
 /**
  * On an executor, fetches a slice's files and hands them to Spark's own Parquet reader.
@@ -38,43 +34,23 @@ record SliceReaders(
         StructType stored,
         StructType constants,
         FileColumns hidden,
+        Broadcast<SerializableConfiguration> hadoop,
         @Nullable UnknownColumns unknown)
         implements PartitionReaderFactory {
-    /** Passing over a file would give a wrong answer, and lose its rows for good in a rewrite. */
-    private static final Map<String, String> STRICT =
-            Map.of("ignoreMissingFiles", "false", "ignoreCorruptFiles", "false");
-
     /** Covers every row group, whatever size was committed. */
     private static final long WHOLE_FILE = 1L << 60;
 
-    @SuppressWarnings("NullAway") // The file index is used only for planning, which Ledgerline does.
     static SliceReaders of(ReadColumns columns, Filter[] rowGroupFilters, boolean forRewrite) {
-        org.apache.spark.sql.classic.SparkSession spark = org.apache.spark.sql.classic.SparkSession.active();
-        Configuration hadoop = spark.sessionState().newHadoopConf();
-        StoreFileSystem.register(hadoop);
+        SparkSession spark = SparkSession.active();
         Layout layout = columns.layout();
-        scala.collection.immutable.Seq<org.apache.spark.sql.catalyst.expressions.Expression> none =
-                scala.collection.immutable.List$.MODULE$.empty();
         StructType stored = Schemas.physical(columns.stored(), layout.schema());
-        Function<Filter[], PartitionReaderFactory> readers = filters -> new ParquetScan(
-                        spark,
-                        new Configuration(hadoop),
-                        null,
-                        layout.fileSchema(),
-                        stored,
-                        columns.constant(),
-                        filters,
-                        new CaseInsensitiveStringMap(STRICT),
-                        Option.empty(),
-                        none,
-                        none,
-                        new org.apache.spark.sql.connector.read.VariantExtraction[0])
-                .createReaderFactory();
-        PartitionReaderFactory filtered = readers.apply(rowGroupFilters);
-        PartitionReaderFactory unfiltered = rowGroupFilters.length == 0 ? filtered : readers.apply(new Filter[0]);
-        UnknownColumns unknown =
-                forRewrite ? new UnknownColumns(layout.writtenSchema(), new SerializableConfiguration(hadoop)) : null;
-        return new SliceReaders(filtered, unfiltered, stored, columns.constant(), FileColumns.of(layout), unknown);
+        Broadcast<SerializableConfiguration> hadoop = ParquetReaders.settings(spark, stored);
+        PartitionReaderFactory filtered = new ParquetReaders(hadoop, columns, stored, rowGroupFilters);
+        PartitionReaderFactory unfiltered =
+                rowGroupFilters.length == 0 ? filtered : new ParquetReaders(hadoop, columns, stored, new Filter[0]);
+        UnknownColumns unknown = forRewrite ? new UnknownColumns(layout.writtenSchema(), hadoop.value()) : null;
+        return new SliceReaders(
+                filtered, unfiltered, stored, columns.constant(), FileColumns.of(layout), hadoop, unknown);
     }
 
     @Override
@@ -98,7 +74,8 @@ record SliceReaders(
         if (unknown != null) {
             files.forEach(file -> unknown.requireNoneIn(file.location(folder)));
         }
-        boolean reliable = FooterCheck.requireTypes(folder, files, Schemas.fields(stored));
+        boolean reliable = FooterCheck.requireReadable(
+                folder, files, stored, hadoop.value().value());
         return open.apply(
                 reliable ? parquet : unfiltered,
                 new FilePartition(

@@ -6,9 +6,9 @@ import org.apache.spark.sql.connector.catalog.StagedTable;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.catalog.TableInfo;
+import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriteBuilder;
-import org.apache.spark.sql.sources.Filter;
 
 /** The target of CREATE TABLE AS or REPLACE TABLE. Its rows arrive as one ordinary commit. */
 abstract sealed class Staged implements StagedTable, SupportsWrite {
@@ -73,7 +73,7 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
         @Override
         public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
             hasQuery = true;
-            return new LedgerlineWrite(table, info, () -> table.overwriting(new Filter[0]));
+            return new LedgerlineWrite(table, info, () -> table.overwriting(new Predicate[0]));
         }
 
         @Override

@@ -7,8 +7,10 @@ import java.io.Serializable;
  * One version of one table, small enough to send with every task.
  *
  * @param id tells the table from a later one of the same name
+ * @param isTimeTravel whether the user named the version
  */
-record TableRef(Cluster cluster, String name, String id, String location, long version) implements Serializable {
+record TableRef(Cluster cluster, String name, String id, String location, long version, boolean isTimeTravel)
+        implements Serializable {
 
     /** Its calls fail once this very table has been dropped. */
     TableClient client() {
@@ -16,6 +18,6 @@ record TableRef(Cluster cluster, String name, String id, String location, long v
     }
 
     TableRef at(long otherVersion) {
-        return new TableRef(cluster, name, id, location, otherVersion);
+        return new TableRef(cluster, name, id, location, otherVersion, isTimeTravel);
     }
 }

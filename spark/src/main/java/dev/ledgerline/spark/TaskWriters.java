@@ -67,11 +67,6 @@ record TaskWriters(
 
     OutputWriter open(Path local) {
         TaskAttemptContext context = new TaskAttemptContextImpl(hadoop.value(), new TaskAttemptID());
-        // The writer takes its calendar from the task's settings. In the legacy one, old dates are stored days away
-        // from what they mean, which only Spark undoes: the statistics and every other engine would be wrong.
-        SQLConf settings = new SQLConf();
-        settings.setConfString(SQLConf.PARQUET_REBASE_MODE_IN_WRITE().key(), "CORRECTED");
-        return SQLConf.withExistingConf(
-                settings, () -> parquet.newInstance(local.toString(), layout.writtenSchema(), context));
+        return FixedSettings.apply(() -> parquet.newInstance(local.toString(), layout.writtenSchema(), context));
     }
 }

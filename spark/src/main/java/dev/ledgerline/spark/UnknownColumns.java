@@ -12,7 +12,6 @@ import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
-import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.SerializableConfiguration;
 
@@ -28,8 +27,8 @@ record UnknownColumns(StructType known, SerializableConfiguration hadoop) implem
 
     void requireNoneIn(String location) {
         ParquetMetadata footer = footerOf(location);
-        MessageType read = ParquetReadSupport.clipParquetSchema(
-                footer.getFileMetaData().getSchema(), known, SQLConf.get().caseSensitiveAnalysis(), false, true);
+        MessageType read =
+                ParquetReadSupport.clipParquetSchema(footer.getFileMetaData().getSchema(), known, false, false, true);
         footer.getBlocks().stream()
                 .flatMap(rowGroup -> rowGroup.getColumns().stream())
                 .filter(chunk -> !read.containsPath(chunk.getPath().toArray()) && isWorthKeeping(chunk))

@@ -286,7 +286,8 @@ class ConnectorTest extends OnSpark {
                 "handles",
                 table.id(),
                 table.location(),
-                1);
+                1,
+                false);
 
         Handle handle = new TableStore(ref).record(change -> IntStream.range(0, 2000)
                 .forEach(i -> change.remove(UUID.randomUUID().toString())));

@@ -1,0 +1,35 @@
+package dev.ledgerline.spark;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of its target that a statement depends on.
+ *
+ * @param oldest the first version that it read
+ * @param newest the last
+ * @param where null is all files
+ */
+record Read(long oldest, long newest, @Nullable String where) {
+
+    static Read of(FileSelection files) {
+        return new Read(files.table().version(), files.table().version(), files.where());
+    }
+
+    Read and(Read other) {
+        return new Read(
+                Math.min(oldest, other.oldest),
+                Math.max(newest, other.newest),
+                anyOf(Arrays.asList(where, other.where)));
+    }
+
+    /** A condition that covers each of these. */
+    static @Nullable String anyOf(List<@Nullable String> conditions) {
+        return conditions.isEmpty() || conditions.stream().anyMatch(Objects::isNull)
+                ? null
+                : conditions.stream().distinct().collect(Collectors.joining(" OR "));
+    }
+}

@@ -1,0 +1,260 @@
+package dev.ledgerline.spark;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.Json;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.temporal.JulianFields;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.NanoTime;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.TableCatalog;
+import org.apache.spark.sql.connector.expressions.filter.Predicate;
+import org.apache.spark.sql.sources.IsNull;
+import org.apache.spark.sql.streaming.StreamingQuery;
+import org.apache.spark.sql.streaming.Trigger;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Values are read, kept and compared as they are stored, whatever the session's settings, or else refused. */
+class ExactValuesTest extends OnSpark {
+    private static final Map<String, String> OLD_SPARK = Map.of("org.apache.spark.version", "2.4.8");
+
+    private static void with(Map<String, String> settings, Runnable work) {
+        settings.forEach(spark.conf()::set);
+        try {
+            work.run();
+        } finally {
+            settings.keySet().forEach(spark.conf()::unset);
+        }
+    }
+
+    /** Commits a file of one row that Spark has not written. */
+    private static void commit(String table, String columns, Map<String, String> footer, Consumer<Group> values)
+            throws IOException {
+        String name = UUID.randomUUID() + ".parquet";
+        Path file = Path.of(client.table(table).describe().location(), name);
+        MessageType schema = MessageTypeParser.parseMessageType("message row {" + columns + "}");
+        try (ParquetWriter<Group> out = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                .withType(schema)
+                .withExtraMetaData(footer)
+                .build()) {
+            Group row = new SimpleGroup(schema);
+            values.accept(row);
+            out.write(row);
+        }
+        DataFile add = DataFile.of(name, Files.size(file));
+        client.table(table).commit(Actions.streamed(sink -> sink.add(add)));
+    }
+
+    private static NanoTime int96(int year, long nanos) {
+        return new NanoTime((int) LocalDate.of(year, 1, 1).getLong(JulianFields.JULIAN_DAY), nanos);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noSettingChangesAValueThatIsReadOrRewritten(boolean vectorized) throws IOException {
+        String table = "settings" + vectorized;
+        sql("CREATE TABLE ledger." + table + " (id INT, day DATE, at TIMESTAMP, box STRUCT<w: INT>)");
+        commit(
+                table,
+                "optional int32 ID; optional int32 day (DATE); optional int96 at; optional group box { optional int32 W; }",
+                Map.of(),
+                row -> row.append("ID", 1)
+                        .append("day", (int) LocalDate.of(1, 1, 1).toEpochDay())
+                        .append("at", int96(1000, 0))
+                        .addGroup("box")
+                        .append("W", 2));
+        String all = "SELECT id, string(day) day, unix_micros(at) at, box FROM ledger." + table;
+        String expected = "{\"id\":1,\"day\":\"0001-01-01\",\"at\":-30610224000000000,\"box\":{\"w\":2}}";
+
+        with(
+                Map.of(
+                        "spark.sql.parquet.enableVectorizedReader", String.valueOf(vectorized),
+                        "spark.sql.parquet.datetimeRebaseModeInRead", "LEGACY",
+                        "spark.sql.parquet.int96RebaseModeInRead", "LEGACY",
+                        "spark.sql.parquet.int96AsTimestamp", "false",
+                        "spark.sql.caseSensitive", "true"),
+                () -> {
+                    assertThat(rows(all)).containsExactly(expected);
+                    sql("UPDATE ledger." + table + " SET id = id");
+                });
+
+        assertThat(version(table)).isEqualTo(2);
+        assertThat(rows(all)).containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DATE, CORRECTED", "DATE, LEGACY", "TIMESTAMP, CORRECTED", "TIMESTAMP, LEGACY"})
+    void theDaysThatTheOldCalendarLacksAreLikeAnyOther(String type, String parser) {
+        String table = "ledger.gap" + type + parser;
+        String day = "CAST(date_add(DATE '1582-10-04', 10) AS " + type + ")";
+        sql("CREATE TABLE " + table + " (id INT, copy " + type + ", day " + type + ") PARTITIONED BY (day)");
+
+        with(Map.of("spark.sql.legacy.timeParserPolicy", parser), () -> {
+            sql(
+                    "INSERT INTO " + table
+                            + " SELECT id, d, d FROM (SELECT id, date_add(DATE '1582-10-04', int(id) - 4) d FROM range(14, 16))");
+            assertThat(rows("SELECT id FROM " + table + " WHERE day = " + day + " AND copy = " + day))
+                    .containsExactly("{\"id\":14}");
+            sql("DELETE FROM " + table + " WHERE day = " + day);
+        });
+
+        assertThat(rows("SELECT id FROM " + table)).containsExactly("{\"id\":15}");
+    }
+
+    @Test
+    void nanosecondsAreRefusedAndNotCut() throws IOException {
+        sql("CREATE TABLE ledger.fine (id INT, at TIMESTAMP)");
+        String columns = "optional int32 id; optional int96 at;";
+        commit("fine", columns, Map.of(), row -> row.append("id", 1).append("at", int96(2026, 1000)));
+        commit("fine", columns, Map.of(), row -> row.append("id", 2));
+        assertThat(number("SELECT count(at) FROM ledger.fine")).isOne();
+
+        commit("fine", columns, Map.of(), row -> row.append("id", 3).append("at", int96(2026, 1001)));
+
+        assertThatThrownBy(() -> number("SELECT count(DISTINCT at) FROM ledger.fine"))
+                .hasStackTraceContaining("'at' that is finer than a microsecond");
+        assertThatThrownBy(() -> sql("UPDATE ledger.fine SET id = 0"))
+                .hasStackTraceContaining("finer than a microsecond");
+        assertThat(number("SELECT sum(id) FROM ledger.fine")).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theZoneOfAnOldSparksFileIsNotGuessed(boolean asInt96) throws IOException {
+        String table = "zoneless" + asInt96;
+        sql("CREATE TABLE ledger." + table + " (at TIMESTAMP)");
+        String column = asInt96 ? "optional int96 at;" : "optional int64 at (TIMESTAMP(MILLIS,true));";
+        for (int year : List.of(1900, 1899)) {
+            long millis = LocalDate.of(year, 1, 1).toEpochDay() * 86_400_000;
+            commit(
+                    table,
+                    column,
+                    OLD_SPARK,
+                    asInt96 ? row -> row.add("at", int96(year, 0)) : row -> row.add("at", millis));
+        }
+
+        assertThat(number("SELECT count(at) FROM ledger." + table + " VERSION AS OF 1"))
+                .isOne();
+        assertThatThrownBy(() -> number("SELECT count(at) FROM ledger." + table))
+                .hasStackTraceContaining("the writer's time zone");
+    }
+
+    @Test
+    void aCharColumnIsComparedAsItIsRead() {
+        sql(
+                "CREATE TABLE ledger.depots (id INT, code CHAR(4), depot CHAR(4)) PARTITIONED BY (depot)",
+                "INSERT INTO ledger.depots VALUES (1, 'a', 'A1'), (2, 'b', 'B1'), (3, 'c', 'A1x'), (4, 'd', 'C1')");
+        // As a writer that knows nothing of the padding stores it.
+        client.table("depots")
+                .commit(Actions.streamed(sink ->
+                        sink.add(new DataFile("unpadded.parquet", 1, 1, Map.of("depot", "A1"), null, true, null))));
+
+        sql(
+                "INSERT INTO ledger.depots REPLACE WHERE depot = 'A1' SELECT 5, 'e', 'A1'",
+                "INSERT INTO ledger.depots REPLACE WHERE depot IN ('B1     ', 'Z') SELECT 6, 'f', 'B1'",
+                "DELETE FROM ledger.depots WHERE code = 'd'",
+                "UPDATE ledger.depots SET id = 7 WHERE code = 'f'",
+                "MERGE INTO ledger.depots t USING (SELECT 'c   ' code) s ON t.code = s.code WHEN MATCHED THEN UPDATE SET id = 8");
+
+        assertThat(rows("SELECT id FROM ledger.depots")).containsExactly("{\"id\":5}", "{\"id\":7}", "{\"id\":8}");
+    }
+
+    @Test
+    void aFileIsRemovedUnreadOnlyIfItsOwnPartitionMatches() throws Exception {
+        sql(
+                "CREATE TABLE ledger.own (id INT, region STRING) PARTITIONED BY (region)",
+                "INSERT INTO ledger.own VALUES (1, 'eu'), (2, NULL)");
+        TableCatalog catalog =
+                (TableCatalog) spark.sessionState().catalogManager().catalog("ledger");
+        LedgerlineTable table = (LedgerlineTable) catalog.loadTable(Identifier.of(new String[0], "own"));
+        FileSelection tooMany = FileSelection.plan(table.ref(), null, CaseInsensitiveStringMap.empty());
+        PartitionFilter nulls = PartitionFilter.of(new Predicate[] {new IsNull("region").toV2()}, table.layout());
+
+        new Commit(table.ref(), Effect.replacing("delete", tooMany, nulls), List.of()).apply(CommitOptions.NONE);
+
+        assertThat(rows("SELECT id FROM ledger.own")).containsExactly("{\"id\":1}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "status <> 'a' OR status <> 'b', 0",
+        "id <> 5 OR id > 3, 0",
+        "kg IS DISTINCT FROM 1 OR kg IS DISTINCT FROM 3, 0",
+        "id = 1 AND id = 2, 3",
+        "false, 3",
+        "kg = NULL, 3",
+        "id IN (SELECT id FROM range(0)), 3",
+        "NOT EXISTS (SELECT 1 WHERE false), 0"
+    })
+    void aDeleteWhoseConditionIsTheSameForAllRowsTakesAllOrNone(String where, int left) {
+        sql(
+                "CREATE TABLE IF NOT EXISTS ledger.constant (id INT NOT NULL, status STRING NOT NULL, kg INT)",
+                "INSERT OVERWRITE ledger.constant VALUES (1, 'a', 1), (2, 'b', NULL), (3, 'c', 3)",
+                "DELETE FROM ledger.constant WHERE " + where);
+
+        assertThat(number("SELECT count(*) FROM ledger.constant")).isEqualTo(left);
+    }
+
+    @Test
+    void aNewTableTakesNoStorageNamesFromItsQuery() {
+        String definition = """
+                {"schema":[{"name":"name","type":"string","metadata":{"delta.columnMapping.physicalName":"name"}},
+                 {"name":"box","type":{"type":"struct","fields":[
+                   {"name":"w","type":"long","metadata":{"delta.columnMapping.physicalName":"col-2"}}]}}]}""";
+        client.create("renamed", Json.readRequest(definition.getBytes(UTF_8), TableDefinition.class));
+
+        sql(
+                "INSERT INTO ledger.renamed VALUES ('a', struct(2))",
+                "CREATE TABLE ledger.copied AS SELECT name AS old, upper(name) AS name, box FROM ledger.renamed");
+
+        assertThat(rows("SELECT * FROM ledger.copied"))
+                .containsExactly("{\"old\":\"a\",\"name\":\"A\",\"box\":{\"w\":2}}");
+        assertThat(new String(Json.toBytes(client.table("copied").describe().schema()), UTF_8))
+                .doesNotContain("columnMapping");
+    }
+
+    @Test
+    void aContinuousStreamIsRefusedBeforeItWrites() throws Exception {
+        sql("CREATE TABLE ledger.continuous (value BIGINT)");
+        StreamingQuery stream = spark.readStream()
+                .format("rate")
+                .option("numPartitions", 1)
+                .load()
+                .select("value")
+                .writeStream()
+                .option("checkpointLocation", FOLDER.resolve("continuous").toString())
+                .trigger(Trigger.Continuous("1 second"))
+                .toTable("ledger.continuous");
+        try {
+            assertThatThrownBy(() -> stream.awaitTermination(120_000)).hasStackTraceContaining("micro-batches");
+        } finally {
+            stream.stop();
+        }
+
+        assertThat(version("continuous")).isZero();
+    }
+}

@@ -1,0 +1,183 @@
+package dev.ledgerline.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.LedgerlineException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.execution.QueryExecution;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A commit is checked against all that its statement read of the table, by whatever way the rows came. */
+class ReadsOfTheTargetTest extends OnSpark {
+    private static final AtomicInteger TABLES = new AtomicInteger();
+
+    enum Detour {
+        RDD,
+        RDD_WITHOUT_A_QUERY,
+        LAZY_CHECKPOINT,
+        LAZY_CHECKPOINT_THAT_HAS_RUN,
+        CHECKPOINT,
+        CHECKPOINT_OF_A_CHECKPOINT,
+        CHECKPOINT_IN_FILES;
+
+        Dataset<Row> of(Dataset<Row> rows) {
+            return switch (this) {
+                case RDD -> spark.createDataFrame(rows.javaRDD(), rows.schema());
+                // As PySpark does it.
+                case RDD_WITHOUT_A_QUERY ->
+                    ((org.apache.spark.sql.classic.SparkSession) spark)
+                            .internalCreateDataFrame(rows.queryExecution().toRdd(), rows.schema(), false);
+                case LAZY_CHECKPOINT -> rows.localCheckpoint(false);
+                case LAZY_CHECKPOINT_THAT_HAS_RUN -> {
+                    Dataset<Row> kept = rows.localCheckpoint(false);
+                    assertThat(kept.collectAsList()).isNotEmpty();
+                    yield kept;
+                }
+                case CHECKPOINT -> rows.localCheckpoint();
+                case CHECKPOINT_OF_A_CHECKPOINT ->
+                    rows.localCheckpoint().distinct().localCheckpoint();
+                case CHECKPOINT_IN_FILES -> {
+                    spark.sparkContext().setCheckpointDir(FOLDER.resolve("rdds").toString());
+                    yield rows.checkpoint();
+                }
+            };
+        }
+    }
+
+    /** The id 7 is in the partitions a and b. */
+    private static String newTable() {
+        String name = "ledger.target" + TABLES.incrementAndGet();
+        sql(
+                "CREATE TABLE " + name + " (id INT, part STRING) PARTITIONED BY (part)",
+                "INSERT INTO " + name + " VALUES (1, 'a'), (7, 'a'), (7, 'b'), (3, 'c')");
+        return name;
+    }
+
+    private static List<Integer> ids(String table) {
+        return spark.table(table).select("id").sort("id").as(Encoders.INT()).collectAsList();
+    }
+
+    private static void assertConflict(ThrowingCallable statement) {
+        assertThatThrownBy(statement).isInstanceOfSatisfying(LedgerlineException.class, e -> assertThat(e.code())
+                .isEqualTo(ErrorCode.CONFLICT));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anOverwriteFromTheTableItselfKeepsWhatWasAppendedSince(Detour detour) {
+        String table = newTable();
+        Dataset<Row> rows = detour.of(spark.table(table).filter("id <> 7").distinct());
+
+        sql("INSERT INTO " + table + " VALUES (4, 'd')");
+        assertThat(ids(table)).hasSize(5);
+        rows.write().mode("overwrite").saveAsTable(table);
+
+        assertThat(ids(table)).containsExactly(1, 3, 4);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RDD_WITHOUT_A_QUERY", "CHECKPOINT"})
+    void anOverwriteFromOtherRowsOrFromAnEarlierVersionRemovesAll(Detour detour) {
+        String table = newTable();
+        Dataset<Row> past = detour.of(spark.sql("SELECT * FROM " + table + " VERSION AS OF 1 WHERE id = 1"));
+        assertThat(ids(table)).hasSize(4);
+        Dataset<Row> other = detour.of(spark.sql("SELECT 9 id, 'z' part"));
+
+        sql("INSERT INTO " + table + " VALUES (4, 'd')");
+        past.union(other).write().mode("overwrite").saveAsTable(table);
+
+        assertThat(ids(table)).containsExactly(1, 9);
+    }
+
+    @Test
+    @KnownBug("spark-rows-that-lose-their-origin")
+    void anOverwriteFromCollectedRowsKeepsWhatWasAppendedSince() {
+        String table = newTable();
+        Dataset<Row> read = spark.table(table).filter("id <> 7");
+        Dataset<Row> rows = spark.createDataFrame(read.collectAsList(), read.schema());
+
+        sql("INSERT INTO " + table + " VALUES (4, 'd')");
+        rows.write().mode("overwrite").saveAsTable(table);
+
+        assertThat(ids(table)).containsExactly(1, 3, 4);
+    }
+
+    @Test
+    void anOverwriteFromTwoVersionsIsRefused() {
+        String table = newTable();
+        Dataset<Row> earlier = spark.table(table).localCheckpoint();
+        sql("INSERT INTO " + table + " VALUES (4, 'd')");
+
+        assertConflict(() ->
+                earlier.union(spark.table(table)).write().mode("overwrite").saveAsTable(table));
+
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RDD", "CHECKPOINT"})
+    void twoInsertsOfAnAbsentKeyNeverLeaveItTwice(Detour detour) {
+        String table = newTable();
+        String absent = "SELECT * FROM (SELECT 9 id, 'z' part) ANTI JOIN " + table + " USING (id)";
+        Dataset<Row> loser = detour.of(spark.sql(absent));
+
+        sql("INSERT INTO " + table + " " + absent);
+
+        assertConflict(() -> loser.write().insertInto(table));
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7, 9);
+    }
+
+    /** The checkpoint stands in for a statement that has read partition b and has yet to commit. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM %s WHERE part = 'a' AND id IN (SELECT id FROM held)",
+                "UPDATE %s SET id = 0 WHERE part = 'a' AND id IN (SELECT id FROM held)",
+                "MERGE INTO %s t USING held s ON t.part = 'a' AND t.id = s.id WHEN MATCHED THEN DELETE",
+                "INSERT OVERWRITE %s PARTITION (part = 'a') SELECT id FROM held"
+            })
+    void aStatementConflictsOnWhatItsSourceReadInAnotherPartition(String statement) {
+        String table = newTable();
+        spark.table(table).filter("part = 'b'").localCheckpoint().createOrReplaceTempView("held");
+
+        sql("DELETE FROM " + table + " WHERE part = 'b'");
+
+        assertConflict(() -> sql(statement.formatted(table)));
+        assertThat(ids(table)).containsExactly(1, 3, 7);
+    }
+
+    @Test
+    void ofTwoDeletesThatEachSpareTheOthersCopyOneConflicts() throws Exception {
+        String table = newTable();
+        String delete = "DELETE FROM %s WHERE part = '%s' AND id IN (SELECT id FROM %1$s WHERE part = '%s')";
+        QueryExecution waiting = analyzed(delete.formatted(table, "a", "b"));
+
+        sql(delete.formatted(table, "b", "a"));
+
+        assertConflict(waiting::assertCommandExecuted);
+        assertThat(ids(table)).containsExactly(1, 3, 7);
+    }
+
+    @Test
+    void aChangeToAPartitionThatItDidNotReadStopsNoStatement() throws Exception {
+        String table = newTable();
+        QueryExecution waiting = analyzed(
+                "DELETE FROM %s WHERE part = 'a' AND id IN (SELECT id FROM %1$s WHERE part = 'b')".formatted(table));
+
+        sql("UPDATE " + table + " SET id = 4 WHERE part = 'c'");
+        waiting.assertCommandExecuted();
+
+        assertThat(ids(table)).containsExactly(1, 4, 7);
+    }
+}
