@@ -17,6 +17,9 @@ import picocli.CommandLine.ParameterException;
 
 /** Runs one command. Only that command's classes are loaded, and only its modules need be on the class path. */
 public final class Main {
+    /** What the JVM silently puts in the place of such a byte. */
+    private static final char UNDECODABLE = 0xFFFD;
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -25,6 +28,14 @@ public final class Main {
     }
 
     static int run(String... arguments) {
+        for (String argument : arguments) {
+            if (argument.indexOf(UNDECODABLE) >= 0) {
+                System.err.println("ledgerline: the argument '" + argument + "' has bytes that are not text in "
+                        + System.getProperty("sun.jnu.encoding") + ". Send UTF-8, and name an installed UTF-8 locale"
+                        + " in LC_ALL. In SQL, write U+FFFD itself as chr(65533).");
+                return ExitCodes.USAGE;
+            }
+        }
         String first = arguments.length == 0 ? "--help" : arguments[0];
         if (List.of("--help", "-h", "help").contains(first)) {
             return arguments.length > 1
