@@ -32,7 +32,11 @@ class LocaleTest {
     void bytesThatAreNoTextAreRefused() throws Exception {
         try (Product product = Product.in(folder)) {
             ProcessBuilder command = product.command().redirectErrorStream(true);
-            command.command("bash", "-c", "exec \"$0\" version $'Z\\xFCrich'", command.command().get(0));
+            command.command(
+                    "bash",
+                    "-c",
+                    "exec \"$0\" version $'Z\\xFCrich'",
+                    command.command().get(0));
             Process process = product.start(command);
 
             assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))

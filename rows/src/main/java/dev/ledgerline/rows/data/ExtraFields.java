@@ -36,6 +36,7 @@ public final class ExtraFields {
     private static final int MAX_EXTRA_VALUES = 1_024;
 
     private final List<Field> known;
+    private final List<String> names;
 
     /** The table's columns, each with the extra fields inside it, and then the extra columns. */
     private List<Field> widened;
@@ -47,6 +48,7 @@ public final class ExtraFields {
         known = table.schema().stream()
                 .map(column -> Field.of(column.physicalName(), Types.physical(column.type())))
                 .toList();
+        names = table.schema().stream().map(Field::name).toList();
         widened = known;
     }
 
@@ -88,14 +90,19 @@ public final class ExtraFields {
         for (int i = 0; i < widened.size(); i++) {
             Field column = widened.get(i);
             String held = Reshape.member(COLUMN, column.name());
-            String value = i < known.size() ? graft(values.get(i), known.get(i).type(), held, column.type()) : held;
+            String value = i < known.size()
+                    ? graft(values.get(i), known.get(i).type(), held, column.type(), names.get(i))
+                    : held;
             columns.add(value + " AS " + Sql.name(column.name()));
         }
         return columns.toString();
     }
 
-    /** Gives a new value the extra fields of the old one. A list or map that has changed keeps none of its elements'. */
-    private static String graft(String value, DataType narrow, String held, DataType wide) {
+    /**
+     * Gives a new value the extra fields of the old one. Nothing tells which elements of a changed list or map stand for
+     * which, so the change is refused if it would lose their values.
+     */
+    private static String graft(String value, DataType narrow, String held, DataType wide, String column) {
         if (narrow.equals(wide)) {
             return value;
         }
@@ -109,14 +116,27 @@ public final class ExtraFields {
                                 Reshape.member(value, field.name()),
                                 own.fields().get(i).type(),
                                 old,
-                                field.type())
+                                field.type(),
+                                column)
                         : old;
                 members.add(Sql.text(field.name()) + ": " + member);
             }
             return "CASE WHEN %s IS NOT NULL THEN %s END".formatted(value, members);
         }
-        return "CASE WHEN (%s) IS NOT DISTINCT FROM (%s) THEN %s ELSE %s END"
-                .formatted(value, BY_NAME.value(held, wide, narrow, ""), held, BY_NAME.value(value, narrow, wide, ""));
+        String visible = BY_NAME.value(held, wide, narrow, "");
+        String refusal = Sql.refusal(("The merge would replace an array or map in the column '%s' whose elements hold"
+                        + " fields that the table lacks, and so lose their values. Nothing was changed. To give them"
+                        + " up, merge a null into it first.")
+                .formatted(column));
+        return ("CASE WHEN (%1$s) IS NOT DISTINCT FROM (%2$s) THEN %3$s"
+                        + " WHEN (%1$s) IS NOT NULL AND (%3$s) IS DISTINCT FROM (%4$s) THEN %5$s ELSE %6$s END")
+                .formatted(
+                        value,
+                        visible,
+                        held,
+                        BY_NAME.value(visible, narrow, wide, ""),
+                        refusal,
+                        BY_NAME.value(value, narrow, wide, ""));
     }
 
     private boolean tryAdd(ParquetGroup group) {

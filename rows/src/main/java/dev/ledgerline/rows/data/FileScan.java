@@ -25,6 +25,12 @@ public final class FileScan {
     /** The column of {@link #numberedRows} that holds a row's file, as an index into the list of files. */
     public static final String FILE_NUMBER = "ledgerline$file";
 
+    /** The column that holds a row's place in its file. */
+    public static final String ROW_IN_FILE = "ledgerline$place";
+
+    /** The two columns that tell a row from all others. */
+    public static final String ROW_ID = FILE_NUMBER + ", " + ROW_IN_FILE;
+
     /** Plans come in any order. This one is repeatable, and keeps rows that arrived together side by side. */
     public static final Comparator<DataFile> ARRIVAL =
             Comparator.comparingLong(DataFile::modificationTime).thenComparing(DataFile::path);
@@ -65,17 +71,25 @@ public final class FileScan {
         return groups;
     }
 
-    /** The table's columns, and {@link #FILE_NUMBER}. */
+    /** The table's columns, and {@link #ROW_ID}. */
     public String numberedRows() {
         if (groups.isEmpty()) {
             String nulls = Sql.list(table.schema(), column -> as(Sql.cast("NULL", column.type()), column));
-            return "SELECT %s, 0 AS %s WHERE false".formatted(nulls, FILE_NUMBER);
+            return "SELECT %s, 0 AS %s, 0 AS %s WHERE false".formatted(nulls, FILE_NUMBER, ROW_IN_FILE);
         }
-        return rowsWith(group -> fileNumber(group) + "::INTEGER AS " + FILE_NUMBER);
+        return rowsWith(this::rowId);
     }
 
-    /** The table's columns, and one more. */
-    String rowsWith(Function<ParquetGroup, String> lastColumn) {
+    /** The table's columns, {@link #ROW_ID}, and one more. */
+    String numberedRowsWith(Function<ParquetGroup, String> lastColumn) {
+        return rowsWith(group -> rowId(group) + ", " + lastColumn.apply(group));
+    }
+
+    private String rowId(ParquetGroup group) {
+        return "%s::INTEGER AS %s, file_row_number AS %s".formatted(fileNumber(group), FILE_NUMBER, ROW_IN_FILE);
+    }
+
+    private String rowsWith(Function<ParquetGroup, String> lastColumn) {
         StringJoiner selects = new StringJoiner(" UNION ALL ");
         for (ParquetGroup group : groups) {
             String columns = Sql.list(table.schema(), column -> as(value(group, column), column));

@@ -1,5 +1,7 @@
 package dev.ledgerline.rows.data;
 
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
@@ -48,13 +50,31 @@ public final class FileWriter {
     /**
      * Writes what a rule makes of the rows of some files, and keeps the fields that those have and the table lacks.
      *
-     * @param rule given a query with the table's columns and {@link ExtraFields#COLUMN}, yields one with the same
+     * @param droppedRows how many rows the rule is meant to leave out; if it does otherwise, this fails
+     * @param rule given a query with the table's columns, {@link FileScan#ROW_ID} and {@link ExtraFields#COLUMN},
+     *     yields one with the table's columns and the last
      */
-    public List<LocalFile> rewrite(List<LocalFile> files, UnaryOperator<String> rule) {
+    public List<LocalFile> rewrite(List<LocalFile> files, long droppedRows, UnaryOperator<String> rule) {
         List<LocalFile> written = new ArrayList<>();
-        for (ExtraFields extras : ExtraFields.of(table, new FileScan(engine, table, files).groups())) {
-            String rows = new FileScan(engine, table, files, extras.groups()).rowsWith(extras::read);
+        FileScan all = new FileScan(engine, table, files);
+        for (ExtraFields extras : ExtraFields.of(table, all.groups())) {
+            String rows = new FileScan(engine, table, files, extras.groups()).numberedRowsWith(extras::read);
             written.addAll(write(rule.apply(rows), extras));
+        }
+        long readRows = all.groups().stream()
+                .mapToLong(group -> engine.number("SELECT count(*) FROM " + group.source()))
+                .sum();
+        return requireRows(written, readRows - droppedRows);
+    }
+
+    /** Returns the files, unless they hold another number of rows. */
+    public static List<LocalFile> requireRows(List<LocalFile> written, long expectedRows) {
+        long rows = FileStatistics.rowsOf(LocalFile.entries(written));
+        if (rows != expectedRows) {
+            throw new LedgerlineException(
+                    ErrorCode.INTERNAL,
+                    "The new files hold %s rows where %s were expected, so they were not committed."
+                            .formatted(rows, expectedRows));
         }
         return written;
     }

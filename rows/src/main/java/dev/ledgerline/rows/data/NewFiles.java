@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.data;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.transport.Refusal;
@@ -39,12 +40,16 @@ public final class NewFiles {
     }
 
     /**
-     * Deletes the files of a commit that failed, unless it may have happened. After a lost reply even a refusal leaves
-     * that open, since the first attempt's key may have been forgotten. Vacuum then decides by the note.
+     * Deletes the files of a commit that a coordinator has found to conflict. Any other failure may come from a proxy
+     * that passed the commit on, and after a lost reply the commit may conflict with itself, its key being forgotten.
+     * Vacuum then decides by the note and the log.
      */
     public void discardIfRefused(LedgerlineException failure) {
         try {
-            if (failure.code().status() < 500 && !(failure instanceof Refusal refusal && refusal.followsLostReply())) {
+            if (failure instanceof Refusal refusal
+                    && refusal.code() == ErrorCode.CONFLICT
+                    && refusal.currentVersion().isPresent()
+                    && !refusal.followsLostReply()) {
                 discard();
             }
         } catch (LedgerlineException e) {

@@ -107,7 +107,10 @@ public final class ParquetGroup {
         return schema.columns().stream().allMatch(this::hasTrueStatistics);
     }
 
-    /** What follows {@code FROM} in a query with {@link #value}. Its {@code file_index} counts within this group. */
+    /**
+     * What follows {@code FROM} in a query with {@link #value}. Its {@code file_index} counts within this group, and its
+     * {@code file_row_number} within each file.
+     */
     public String source() {
         if (paths == null) {
             List<SchemaElement> stored = files.get(0).layout().schema();
@@ -122,8 +125,8 @@ public final class ParquetGroup {
                 .map(column -> ", " + read(column))
                 .collect(Collectors.joining());
         // Writers leave NaN out of a row group's maximum, so DuckDB must not skip groups by it.
-        return ("(SELECT file_index%s FROM read_parquet(%s, hive_partitioning = false, can_have_nan = true,"
-                        + " int96_as = 'struct') AS stored(%s))")
+        return ("(SELECT file_index, file_row_number%s FROM read_parquet(%s, hive_partitioning = false,"
+                        + " can_have_nan = true, int96_as = 'struct') AS stored(%s))")
                 .formatted(columns, paths, Sql.list(schema.columns(), StoredColumn::alias));
     }
 

@@ -35,9 +35,11 @@ final class KeyCondition {
             return Pushdown.ALL;
         }
         String column = Sql.name(key.name());
+        // A float's own text is padded with zeros, which a condition takes for exact digits.
+        String exact = key.type() == Primitive.FLOAT ? "value::DOUBLE" : "value";
         String values = engine.keep(
                 "SELECT value, %s AS text FROM (SELECT DISTINCT %s AS value FROM %s) WHERE value IS NOT NULL"
-                        .formatted(ValueText.of("value", key.type()), column, source));
+                        .formatted(ValueText.of(exact, key.type()), column, source));
         long count = engine.number("SELECT count(*) FROM " + values);
         if (count == 0) {
             return "FALSE";

@@ -104,7 +104,7 @@ public final class Optimize {
     private NewFiles rewrite(List<DataFile> files) {
         try (Engine engine = Engine.open()) {
             List<LocalFile> written = new FileWriter(engine, read.definition(), 2 * targetBytes)
-                    .rewrite(folder.fetch(files, engine.scratch()), rows -> rows);
+                    .rewrite(folder.fetch(files, engine.scratch()), 0, rows -> rows);
             return new NewFiles(folder, read.id(), written);
         }
     }

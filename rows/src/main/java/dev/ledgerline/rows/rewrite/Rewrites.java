@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Prepares upserts and deletes of one table: checks what the user gave, and derives the condition to plan by. */
 public final class Rewrites {
@@ -34,7 +33,7 @@ public final class Rewrites {
         Work.Delete work = new Work.Delete(where, Instant.now().truncatedTo(ChronoUnit.MICROS));
         String condition;
         try (Engine engine = Engine.open()) {
-            condition = new DeleteRule(engine, table.name(), work).scanCondition(definition);
+            condition = new DeleteRule(engine, table.name(), definition, work).scanCondition();
         }
         return driver.run(Work.DELETE, condition, store -> work);
     }
@@ -69,14 +68,7 @@ public final class Rewrites {
                 Sql.list(keys, key -> Sql.text(key.name() + " = ") + " || " + Sql.name(key.name()) + "::VARCHAR");
         String duplicates = ("SELECT left(concat_ws(', ', %1$s), 200), min(%2$s), max(%2$s) FROM %3$s"
                         + " WHERE %4$s GROUP BY %5$s HAVING count(*) > 1 ORDER BY 2 LIMIT 1")
-                .formatted(
-                        shown,
-                        UpsertRule.ROW_NUMBER,
-                        rows,
-                        keys.stream()
-                                .map(key -> Sql.name(key.name()) + " IS NOT NULL")
-                                .collect(Collectors.joining(" AND ")),
-                        Sql.names(keys));
+                .formatted(shown, UpsertRule.ROW_NUMBER, rows, UpsertRule.hasNoNull(keys), Sql.names(keys));
         engine.forEachRow(duplicates, row -> {
             throw LedgerlineException.badRequest(
                     "%s has a duplicate key: rows %s and %s both have %s. Keep one row for each key. Nothing was changed."

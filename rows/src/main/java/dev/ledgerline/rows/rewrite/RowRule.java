@@ -2,14 +2,17 @@ package dev.ledgerline.rows.rewrite;
 
 import dev.ledgerline.rows.data.FileScan;
 
-/** The SQL by which a task changes rows. */
+/** The SQL by which a task changes rows. Each row is decided once, by {@link #matches}. */
 interface RowRule {
     /**
-     * Given a scan {@link FileScan#withFileNumbers with file numbers}, a query for the number of each matched row's
-     * file.
+     * Decides the rows of a scan {@link FileScan#withFileNumbers with file numbers}, and returns the name of a table
+     * with the {@link FileScan#ROW_ID} of each that matches.
      */
     String matches(String scan);
 
-    /** Given a scan of the files that hold matches, a query for the rows that replace them, with the same columns. */
-    String replacement(String scan);
+    /** Given a scan of the files that hold matches, a query for the rows that replace theirs. */
+    String replacement(String scan, String matches);
+
+    /** How many rows fewer the replacement has. */
+    long droppedRows(long matchedRows);
 }

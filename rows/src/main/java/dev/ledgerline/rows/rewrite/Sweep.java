@@ -11,6 +11,7 @@ import dev.ledgerline.rows.data.Commits;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes what ended merges have left in a table's folder. Only one attempt at each task counts, and a killed process
  * cleans up nothing; no version ever lists those files, so vacuum would not find them.
+ *
+ * <p>A file goes only on the strength of whole, successful answers: that its merge has ended, and that no commit which
+ * the merge could have become adds it. An error proves neither, since a proxy may have sent it.
  */
 final class Sweep {
     private static final int HISTORY_PAGE = 1_000;
@@ -30,7 +34,12 @@ final class Sweep {
     private Sweep() {}
 
     static void run(TableClient table, Store store) {
-        for (String merge : store.folders(Staging.FOLDER)) {
+        Set<String> ended = new HashSet<>(store.folders(Staging.FOLDER));
+        // A merge is open before it has a folder, so one that this later list does not show as open has ended.
+        table.merges().stream()
+                .filter(merge -> merge.state().equals(MergeInfo.OPEN))
+                .forEach(merge -> ended.remove(merge.id()));
+        for (String merge : ended) {
             MergeInfo info = describeUnlessDropped(table, merge);
             if (info == null || !info.state().equals(MergeInfo.OPEN)) {
                 sweep(table, store, new Staging(store, merge), info);

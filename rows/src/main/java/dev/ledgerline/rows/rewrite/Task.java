@@ -123,7 +123,7 @@ public final class Task {
             if (work instanceof Work.Upsert upsert) {
                 task.upsert(upsert, number, merge.tasks());
             } else {
-                task.rewrite(new DeleteRule(engine, table.name(), (Work.Delete) work), number);
+                task.rewrite(new DeleteRule(engine, table.name(), task.table, (Work.Delete) work), number);
             }
             task.handIn(number);
         }
@@ -146,22 +146,33 @@ public final class Task {
                 forEachBatch(other, files -> rule.matches(FileScan.withFileNumbers(engine, table, files)));
             }
         }
-        insertedRows = store(writer.write(rule.unmatched()));
+        insertedRows = store(FileWriter.requireRows(writer.write(rule.unmatched()), rule.unmatchedRows()));
     }
 
     private void rewrite(RowRule rule, int number) {
         forEachBatch(number, files -> {
             List<LocalFile> touched = new ArrayList<>();
             String matches = rule.matches(FileScan.withFileNumbers(engine, table, files));
-            engine.forEachRow("SELECT #1, count(*) FROM (" + matches + ") GROUP BY 1 ORDER BY 1", row -> {
-                touched.add(files.get(row.getInt(1)));
-                matchedRows += row.getLong(2);
-            });
+            engine.forEachRow(
+                    "SELECT DISTINCT %s FROM %s ORDER BY 1".formatted(FileScan.FILE_NUMBER, matches),
+                    row -> touched.add(files.get(row.getInt(1))));
             if (!touched.isEmpty()) {
-                store(writer.rewrite(touched, rule::replacement));
+                long rows = engine.number("SELECT count(*) FROM " + matches);
+                matchedRows += rows;
+                store(writer.rewrite(
+                        touched, rule.droppedRows(rows), scan -> rule.replacement(scan, amongTouchedFiles(matches))));
                 touched.forEach(file -> removed.add(file.entry().path()));
             }
+            engine.execute("DROP TABLE " + matches);
         });
+    }
+
+    /** Numbers the files of the matches as a scan of only those files does. */
+    private static String amongTouchedFiles(String matches) {
+        return ("(SELECT found.* REPLACE (touched.number AS %1$s) FROM %2$s found JOIN (SELECT *, (row_number() OVER"
+                        + " (ORDER BY %1$s) - 1)::INTEGER AS number FROM (SELECT DISTINCT %1$s FROM %2$s)) touched"
+                        + " USING (%1$s))")
+                .formatted(FileScan.FILE_NUMBER, matches);
     }
 
     private void forEachBatch(int number, Consumer<List<LocalFile>> action) {

@@ -6,6 +6,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.data.ExtraFields;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.source.GivenFields;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -38,18 +40,52 @@ final class UpsertRule implements RowRule {
                 .collect(Collectors.joining(" AND "));
     }
 
-    @Override
-    public String matches(String scan) {
-        String pairs = engine.keep("SELECT held.%s, given.%s FROM (%s) held JOIN %s given ON %s"
-                .formatted(FileScan.FILE_NUMBER, ROW_NUMBER, scan, source, sameKey));
-        engine.forEachRow("SELECT " + ROW_NUMBER + " FROM " + pairs, row -> matched.add(row.getInt(1)));
-        return "SELECT " + FileScan.FILE_NUMBER + " FROM " + pairs;
+    /** A condition that no key column is null, or holds a null at any depth. DuckDB takes nested nulls for equal. */
+    static String hasNoNull(List<Field> keys) {
+        return keys.stream()
+                .map(key -> hasNoNull(Sql.name(key.name()), key.type()))
+                .collect(Collectors.joining(" AND "));
+    }
+
+    private static String hasNoNull(String value, DataType type) {
+        StringJoiner terms = new StringJoiner(" AND ").add(value + " IS NOT NULL");
+        String each = "len(list_filter(%s, lambda item: NOT (%s))) = 0";
+        if (type instanceof DataType.Struct struct) {
+            struct.fields().forEach(field -> terms.add(hasNoNull(Reshape.member(value, field.name()), field.type())));
+        } else if (type instanceof DataType.Array array) {
+            terms.add(each.formatted(value, hasNoNull("item", array.elementType())));
+        } else if (type instanceof DataType.Map map) {
+            terms.add(each.formatted("map_keys(" + value + ")", hasNoNull("item", map.keyType())));
+            terms.add(each.formatted("map_values(" + value + ")", hasNoNull("item", map.valueType())));
+        }
+        return terms.toString();
     }
 
     @Override
-    public String replacement(String scan) {
-        return "SELECT %s, held.%s FROM (%s) held LEFT JOIN %s given ON %s"
-                .formatted(Sql.list(table.schema(), this::updated), ExtraFields.COLUMN, scan, source, sameKey);
+    public String matches(String scan) {
+        List<Field> keys = table.schema().stream()
+                .filter(column -> work.keys().contains(column.name()))
+                .toList();
+        String pairs = engine.keep("SELECT %s, given.%s FROM (%s) held JOIN (FROM %s WHERE %s) given ON %s"
+                .formatted(FileScan.ROW_ID, ROW_NUMBER, scan, source, hasNoNull(keys), sameKey));
+        engine.forEachRow("SELECT " + ROW_NUMBER + " FROM " + pairs, row -> matched.add(row.getInt(1)));
+        return pairs;
+    }
+
+    @Override
+    public String replacement(String scan, String matches) {
+        String given = "SELECT * FROM %s found JOIN %s USING (%s)".formatted(matches, source, ROW_NUMBER);
+        return "SELECT %s, held.%s FROM (%s) held LEFT JOIN (%s) given USING (%s)"
+                .formatted(Sql.list(table.schema(), this::updated), ExtraFields.COLUMN, scan, given, FileScan.ROW_ID);
+    }
+
+    @Override
+    public long droppedRows(long matchedRows) {
+        return 0;
+    }
+
+    long unmatchedRows() {
+        return engine.number("SELECT count(*) FROM " + source) - matched.getLongCardinality();
     }
 
     /** The source rows that have matched so far, as a note for the task that inserts the others. */

@@ -4,6 +4,7 @@ import static dev.ledgerline.rows.Schemas.fields;
 import static dev.ledgerline.rows.Schemas.struct;
 import static dev.ledgerline.rows.Schemas.table;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
@@ -106,6 +107,21 @@ class ExtraFieldsTest {
                 .containsExactly(
                         "(1, {'kg': 9, 'cm': 4}, [{'km': 6, 'toll': 7}])",
                         "(2, {'kg': 5, 'cm': 4}, [{'km': 6, 'toll': 7}])");
+    }
+
+    @Test
+    void aMergeThatWouldLoseThemInsideAnArrayIsRefused() {
+        Field legs = Field.of("legs", new DataType.Array(struct("km long"), true));
+        cluster.client.create("t", TableDefinition.of(List.of(Field.of("id", Primitive.LONG), legs), List.of()));
+        commit("a", "SELECT id, [{km: 6, toll: nullif(id, 2)}] AS legs FROM range(1, 3) AS r(id)");
+
+        assertThatThrownBy(() -> merge("{\"id\":1,\"legs\":[{\"km\":7}]}"))
+                .hasMessageContaining("'legs' whose elements hold fields that the table lacks");
+        merge("{\"id\":2,\"legs\":[{\"km\":7}]}");
+        assertThat(stored()).containsExactly("(1, [{'km': 6, 'toll': 1}])", "(2, [{'km': 7, 'toll': NULL}])");
+
+        merge("{\"id\":1,\"legs\":null}");
+        assertThat(stored()).startsWith("(1, NULL)");
     }
 
     private List<String> stored() {

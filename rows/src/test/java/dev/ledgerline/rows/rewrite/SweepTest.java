@@ -8,10 +8,14 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.MergeClient;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.rows.Proxy;
+import dev.ledgerline.rows.Proxy.Answer;
 import dev.ledgerline.rows.Schemas;
 import dev.ledgerline.rows.TestCluster;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,5 +95,18 @@ class SweepTest {
     private void attempt(String id, String path) {
         new Staging(store, id).announce(table.describe().id(), 0, List.of(path));
         store.create(path, ByteBuffer.allocate(1));
+    }
+
+    @Test
+    void theFilesOfAnOpenMergeStayWhateverErrorSaysThatItIsGone() throws IOException {
+        attempt(merge.id(), "pending");
+        Answer notFound = new Answer(404, "application/problem+json", "{\"code\":\"not_found\"}");
+
+        try (Proxy proxy = new Proxy(
+                cluster, Duration.ofMinutes(1), call -> call.is("GET", ".*/merges/.+") ? notFound : call.forward())) {
+            Sweep.run(proxy.client.table("t"), store);
+        }
+
+        assertThat(cluster.storedPaths("t")).contains("pending");
     }
 }
