@@ -1,5 +1,6 @@
 package dev.ledgerline.core.interval;
 
+import java.util.stream.Collectors;
 import dev.ledgerline.core.action.ValueCodec;
 import dev.ledgerline.core.condition.Facet;
 import dev.ledgerline.core.condition.Facet.Aspect;
@@ -52,8 +53,14 @@ public final class FacetStreams {
         ofMaximum = Coverage.ofMaximum(facet.type());
         coverage = aspect == Aspect.VALUES ? ofMaximum : Coverage.EXACT;
         this.byteKeys = byteKeys || (low != null && (low.kind() == Kind.BYTES || low.kind() == Kind.INT128));
-        name = aspect + "-" + column + "-" + (low == null ? "NONE" : low.kind()) + "-" + coverage
-                + (this.byteKeys ? "-B" : "-L");
+        // Made of all that decides the intervals, so that equal names cannot read different ones.
+        name = Stream.of(aspect, column, kindName(low), kindName(presence), ofMaximum, this.byteKeys ? "B" : "L")
+                .map(String::valueOf)
+                .collect(Collectors.joining("-"));
+    }
+
+    private static String kindName(@Nullable StreamId stream) {
+        return stream == null ? "NONE" : stream.kind().toString();
     }
 
     private static Kind kindOf(Facet facet) {
