@@ -1,5 +1,6 @@
 package dev.ledgerline.s3;
 
+import dev.ledgerline.core.store.CacheFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +35,7 @@ class SlicedBitmapsTest {
 
     @Test
     void bitmapsThatOutgrowTheCacheAreFetchedOnce() throws IOException {
-        try (RelayedStore bucket = new RelayedStore(64 << 20, new ManualClock(1))) {
+        try (RelayedStore bucket = new RelayedStore(64 << 20, ManualClock.standingStill(1))) {
             List<DeadRows> runs = write(bucket);
 
             assertThat(askAll(runs, bucket)).isEqualTo(runs);
@@ -45,26 +46,27 @@ class SlicedBitmapsTest {
 
     @Test
     void aLocalCopyThatIsLostOrDamagedIsFetchedAgain() throws IOException {
-        try (RelayedStore bucket = new RelayedStore(64 << 20, new ManualClock(1))) {
+        try (RelayedStore bucket = new RelayedStore(64 << 20, ManualClock.standingStill(1))) {
             List<DeadRows> runs = write(bucket);
             askAll(runs, bucket);
             Store store = storage(bucket).store();
 
-            store.distrust(name(runs.get(2)));
-            byte[] location = (store.location() + "/" + name(runs.get(3))).getBytes(UTF_8);
-            bucket.resources
-                    .disk()
-                    .findCacheFile("copy1-" + UUID.nameUUIDFromBytes(location))
-                    .write(0, ByteBuffer.allocate(2 << 20));
+            // Which bitmap stays whole, and so has no copy, is the cache's choice.
+            List<DeadRows> copied =
+                    runs.stream().filter(run -> copyOf(run, bucket) != null).toList();
+            assertThat(copied).hasSizeGreaterThanOrEqualTo(2);
 
-            assertThat(askAll(runs, bucket)).containsExactly(runs.get(2), runs.get(3));
+            store.distrust(name(copied.get(0)));
+            copyOf(copied.get(1), bucket).write(0, ByteBuffer.allocate(2 << 20));
+
+            assertThat(askAll(runs, bucket)).containsExactly(copied.get(0), copied.get(1));
             assertThat(askAll(runs, bucket)).isEmpty();
         }
     }
 
     @Test
     void withoutRoomOnTheDiskS3IsNeverAskedForSlices() throws IOException {
-        try (RelayedStore bucket = new RelayedStore(1 << 20, new ManualClock(1))) {
+        try (RelayedStore bucket = new RelayedStore(1 << 20, ManualClock.standingStill(1))) {
             List<DeadRows> runs = write(bucket);
 
             askAll(runs, bucket);
@@ -100,6 +102,11 @@ class SlicedBitmapsTest {
         return runs.stream()
                 .filter(run -> bucket.relay.requests().stream().skip(before).anyMatch(head -> head.contains(name(run))))
                 .toList();
+    }
+
+    private static CacheFile copyOf(DeadRows run, RelayedStore bucket) {
+        byte[] location = (storage(bucket).store().location() + "/" + name(run)).getBytes(UTF_8);
+        return bucket.resources.disk().findCacheFile("copy1-" + UUID.nameUUIDFromBytes(location));
     }
 
     private static Storage storage(RelayedStore bucket) {

@@ -14,9 +14,17 @@ public final class ManualClock implements Platform {
     private final Random random;
     private final Map<Duration, Runnable> duringSleep = new ConcurrentHashMap<>();
     private volatile long errorMillis;
+    private boolean movesInSleep = true;
 
     public ManualClock(long seed) {
         this.random = new Random(seed);
+    }
+
+    /** Not even a sleep moves this one, so no wait for another thread lets anything go idle or expire. */
+    public static ManualClock standingStill(long seed) {
+        ManualClock clock = new ManualClock(seed);
+        clock.movesInSleep = false;
+        return clock;
     }
 
     public void onNextSleepOf(Duration duration, Runnable meanwhile) {
@@ -49,7 +57,11 @@ public final class ManualClock implements Platform {
 
     @Override
     public void sleep(Duration duration) {
-        advance(duration);
+        if (movesInSleep) {
+            advance(duration);
+        } else {
+            Platform.system().sleep(duration);
+        }
         Runnable meanwhile = duringSleep.remove(duration);
         if (meanwhile != null) {
             meanwhile.run();
