@@ -93,6 +93,21 @@ class BadRequestsTest {
     }
 
     @Test
+    void aChunkedBodyThatIsCutOffAtAnyByteBeforeItsLastChunkIsNotCommitted() throws IOException {
+        String chunks = Stream.of(adds(0, 1), adds(1, 2))
+                .map(line -> Integer.toHexString(line.length()) + "\r\n" + line + "\r\n")
+                .collect(Collectors.joining());
+        for (int length = 0; length <= chunks.length(); length++) {
+            try (Wire wire = served.connect()) {
+                wire.begin(COMMIT, "Transfer-Encoding: chunked")
+                        .send(chunks.substring(0, length))
+                        .stopSending();
+                wire.reply().problem(400, "bad_request");
+            }
+        }
+    }
+
+    @Test
     void workPastTheSpillCapIsRefused() {
         assertThat(served.send(COMMIT, adds(0, 600_000)).problem(507, "spill_cap_exceeded"))
                 .contains("--spill-cap");

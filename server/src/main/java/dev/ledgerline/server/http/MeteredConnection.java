@@ -1,5 +1,6 @@
 package dev.ledgerline.server.http;
 
+import org.eclipse.jetty.http.HttpVersion;
 import dev.ledgerline.server.admission.BufferBudget;
 import dev.ledgerline.server.admission.Evictable;
 import org.eclipse.jetty.http.HttpException;
@@ -38,6 +39,7 @@ final class MeteredConnection extends HttpConnection implements Evictable {
     private final StallClock stall = new StallClock();
     private volatile long chargedBytes;
     private volatile boolean wide;
+    private volatile boolean bodyIsWhole;
     private int fields;
 
     private MeteredConnection(HttpConfiguration http, Connector connector, EndPoint endPoint, Traffic traffic) {
@@ -58,6 +60,18 @@ final class MeteredConnection extends HttpConnection implements Evictable {
     @Override
     protected RequestHandler newRequestHandler() {
         return new RequestHandler() {
+            @Override
+            public void startRequest(String method, String uri, HttpVersion version) {
+                bodyIsWhole = false;
+                super.startRequest(method, uri, version);
+            }
+
+            @Override
+            public boolean contentComplete() {
+                bodyIsWhole = true;
+                return super.contentComplete();
+            }
+
             @Override
             public void parsedHeader(HttpField field) {
                 countField();
@@ -104,6 +118,14 @@ final class MeteredConnection extends HttpConnection implements Evictable {
     /** Reads the rest of this request's body in larger pieces. */
     void widen() {
         wide = true;
+    }
+
+    /**
+     * Whether the parser has met the end that this request's framing announces. Jetty also reports a clean end if the
+     * connection closes inside the line break after a chunk.
+     */
+    boolean bodyIsWhole() {
+        return bodyIsWhole;
     }
 
     static MeteredConnection of(Request request) {

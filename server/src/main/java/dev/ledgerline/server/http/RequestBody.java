@@ -148,10 +148,13 @@ public final class RequestBody {
                 request.demand(() -> exchange.attempt(more));
                 return;
             }
-            if (Content.Chunk.isFailure(chunk)) {
+            if (Content.Chunk.isFailure(chunk)
+                    || (chunk.isLast() && !chunk.hasRemaining() && !MeteredConnection.of(request).bodyIsWhole())) {
+                Throwable cause = chunk.getFailure();
+                chunk.release();
                 broken = true;
                 // Cleaning up after a large upload touches the disk, which a network thread must not.
-                exchange.resume(() -> exchange.refuse(cutShort(chunk.getFailure())));
+                exchange.resume(() -> exchange.refuse(cutShort(cause)));
                 return;
             }
             try {
@@ -234,7 +237,7 @@ public final class RequestBody {
         }
     }
 
-    private LedgerlineException cutShort(Throwable cause) {
+    private LedgerlineException cutShort(@Nullable Throwable cause) {
         if (ProtocolErrors.isStopping(request)) {
             return Dispatcher.stopping();
         }
