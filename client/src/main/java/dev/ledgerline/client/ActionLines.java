@@ -21,7 +21,6 @@ final class ActionLines implements ActionSink, AutoCloseable {
     }
 
     private final JsonGenerator json;
-    private @Nullable IOException writeFailure;
 
     /** Does not take ownership of {@code out}. */
     ActionLines(OutputStream out) {
@@ -96,15 +95,7 @@ final class ActionLines implements ActionSink, AutoCloseable {
             throw new LedgerlineException(
                     ErrorCode.BAD_REQUEST, "An action cannot be written: " + e.getOriginalMessage(), e);
         } catch (IOException e) {
-            writeFailure = e;
             throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Tells a broken connection from a failure of the code that was producing the actions. */
-    void rethrowWriteFailure() throws IOException {
-        if (writeFailure != null) {
-            throw writeFailure;
         }
     }
 

@@ -152,9 +152,9 @@ final class ActionReader {
     /** Passes on the current line, if it is an action. */
     void passTo(ActionSink sink) {
         if (kind == Kind.ADD) {
-            sink.add(file);
+            Callbacks.run(() -> sink.add(file));
         } else if (kind == Kind.REMOVE) {
-            sink.remove(file.path(), file.dataChange());
+            Callbacks.run(() -> sink.remove(file.path(), file.dataChange()));
         }
     }
 }

@@ -50,18 +50,14 @@ public final class Actions {
 
     /**
      * Sends any number of actions as {@code source} gives them. It is called once for each attempt, and must give the
-     * same actions each time. If it throws, nothing is committed.
+     * same actions each time. If it throws, that attempt commits nothing. The caller gets the exception, or
+     * {@code outcome_unknown} if an earlier attempt may have arrived.
      */
     public static Actions streamed(Consumer<ActionSink> source) {
         return new Actions(request -> request.body(JSON_LINES, out -> {
             ActionLines lines = new ActionLines(new BufferedOutputStream(out, COPY_BYTES));
-            try {
-                source.accept(lines);
-                lines.flush();
-            } catch (RuntimeException e) {
-                lines.rethrowWriteFailure();
-                throw e;
-            }
+            source.accept(lines);
+            lines.flush();
         }));
     }
 
@@ -101,22 +97,17 @@ public final class Actions {
         return attach.apply(request);
     }
 
-    private static void copy(Path file, OutputStream out, LongConsumer sentBytes) throws IOException {
+    private static void copy(Path file, OutputStream out, LongConsumer sentBytes) {
         byte[] buffer = new byte[COPY_BYTES];
-        boolean sending = false;
         try (InputStream in = Files.newInputStream(file)) {
             long total = 0;
             for (int count = in.read(buffer); count >= 0; count = in.read(buffer)) {
-                sending = true;
                 out.write(buffer, 0, count);
-                sending = false;
                 total += count;
                 sentBytes.accept(total);
             }
         } catch (IOException e) {
-            if (sending) {
-                throw e;
-            }
+            // If it was the connection that broke, the transport knows, and ignores this.
             throw new LedgerlineException(ErrorCode.BAD_REQUEST, "Cannot read the actions in " + file + ": " + e, e);
         }
     }

@@ -51,7 +51,7 @@ final class ChangeFeed {
                 if (kind == ActionReader.Kind.COMMIT) {
                     CommitInfo commit = Json.mapper().treeToValue(lines.object(), CommitInfo.class);
                     floor.raise(reply, commit.version());
-                    listener.commit(commit);
+                    Callbacks.run(() -> listener.commit(commit));
                 }
                 lines.passTo(listener);
             }
@@ -94,14 +94,11 @@ final class ChangeFeed {
         return Json.mapper().readTree(line).path(kind).path("version").asLong();
     }
 
-    /** Unchecked, so that the caller's failure is not taken for a broken connection. */
     private static void write(String line, OutputStream out) {
-        try {
+        Callbacks.run(() -> {
             out.write(line.getBytes(ISO_8859_1));
             out.write('\n');
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        });
     }
 
     private ActionReader resume(Response reply) throws IOException {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Plan implements Iterable<DataFile>, AutoCloseable {
     public static final int RESUMABLE_FILES = 100_000;
+
+    /** In a row, with no new file between them. */
     private static final int MOST_BREAKS = 8;
 
     private final long version;
@@ -102,6 +104,7 @@ public final class Plan implements Iterable<DataFile>, AutoCloseable {
     }
 
     private void remember(DataFile file) {
+        breaks = 0;
         if (files++ < resumableFiles) {
             returned.add(file.path());
         }

@@ -100,12 +100,13 @@ public final class TableClient {
 
     /** Like {@link #commit(Actions, CommitOptions)}, and tells whether the commit was skipped for its epoch. */
     public CommitResult commitForResult(Actions actions, CommitOptions options) {
-        Request request = actions.attachTo(commitRequest("/commits", options).query("version", options.version()));
+        Request request = actions.attachTo(commitRequest("/commits", options));
         return routes.change(request, options.version() == null && options.readVersion() == null, routes::result);
     }
 
     private Request commitRequest(String route, CommitOptions options) {
         return TableRoutes.keyed(routes.write("POST", route), options.idempotencyKey())
+                .query("version", options.version())
                 .query("readVersion", options.readVersion())
                 .query("where", options.where())
                 .query("isolation", options.serializable() ? MergeRequest.SERIALIZABLE : null)
@@ -185,12 +186,12 @@ public final class TableClient {
      * @return the version reached
      */
     public long changes(long from, @Nullable Long to, Duration wait, ChangeListener listener) {
-        return transport.send(changesRequest(from, to, wait), new ChangeFeed().ofRange(listener, routes.floor()));
+        return routes.continuing(from, same -> transport.send(changesRequest(same, from, to, wait), new ChangeFeed().ofRange(listener, routes.floor())));
     }
 
     /** Like {@link #changes}, as the coordinator's own JSON Lines without the end line. Buffer {@code out}. */
     public long copyChanges(long from, @Nullable Long to, Duration wait, OutputStream out) {
-        return transport.send(changesRequest(from, to, wait), new ChangeFeed().copyingTo(out, routes.floor()));
+        return routes.continuing(from, same -> transport.send(changesRequest(same, from, to, wait), new ChangeFeed().copyingTo(out, routes.floor())));
     }
 
     /**
@@ -209,13 +210,16 @@ public final class TableClient {
 
     private void followWith(Function<ChangeFeed, Transport.Reader<Long>> reader, long from, BooleanSupplier goOn) {
         ChangeFeed feed = new ChangeFeed();
-        long reached = from;
-        do {
-            reached = transport.send(changesRequest(reached, null, LONG_POLL), reader.apply(feed));
-        } while (goOn.getAsBoolean());
+        routes.continuing(from, same -> {
+            long reached = from;
+            do {
+                reached = transport.send(changesRequest(same, reached, null, LONG_POLL), reader.apply(feed));
+            } while (goOn.getAsBoolean());
+            return reached;
+        });
     }
 
-    private Request changesRequest(long from, @Nullable Long to, Duration wait) {
+    private static Request changesRequest(TableRoutes routes, long from, @Nullable Long to, Duration wait) {
         return routes.read("GET", "/changes")
                 .query("from", from)
                 .query("to", to)
@@ -233,16 +237,25 @@ public final class TableClient {
 
     /** Adds columns or changes the retention, and returns a version that has the change. */
     public long alter(TableChange change) {
-        return routes.change(TableRoutes.keyed(routes.write("PATCH", ""), null).json(change), true, routes::version);
+        return alter(change, null);
     }
 
-    /** Commits a new version with exactly the files and epochs of an earlier one. Added columns stay. */
+    /** Give an idempotency key of your own if the change may be repeated after this process has crashed. */
+    public long alter(TableChange change, @Nullable String idempotencyKey) {
+        return routes.change(
+                TableRoutes.keyed(routes.write("PATCH", ""), idempotencyKey).json(change), true, routes::version);
+    }
+
+    /**
+     * Commits a new version with exactly the files and epochs of an earlier one. Added columns stay. Of the
+     * options it takes the key, the version, the operation and the author, and is refused with any other.
+     */
     public long restore(long version, CommitOptions options) {
         return routes.change(
                 commitRequest("/restore", options)
                         .json(Map.of("version", version))
                         .lengthy(),
-                true,
+                false,
                 routes::version);
     }
 
@@ -290,7 +303,7 @@ public final class TableClient {
             ActionReader lines = new ActionReader(reply.body());
             while (lines.advance() != ActionReader.Kind.END) {
                 lines.requireMore();
-                deleted.accept(lines.removedPath());
+                Callbacks.run(() -> deleted.accept(lines.removedPath()));
             }
             return Json.mapper().treeToValue(lines.object(), VacuumReport.class);
         };

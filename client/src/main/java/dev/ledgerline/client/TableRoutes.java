@@ -47,7 +47,7 @@ record TableRoutes(
      * @param anyTable whether it makes as much sense for a table that took the name before this call
      */
     <T> T change(Request request, boolean anyTable, Function<Request, T> send) {
-        String id = pinnedId != null ? pinnedId : floor.tableId().isEmpty() ? newestId() : floor.tableId();
+        String id = knownId();
         try {
             return send.apply(request.with(VersionFloor.TABLE_ID, id));
         } catch (Refusal refusal) {
@@ -66,6 +66,27 @@ record TableRoutes(
             }
             return pinnedTo(newest).change(request, false, send);
         }
+    }
+
+    /**
+     * Runs reads that go on from {@code version} of the table that this client last saw, and so must never reach the
+     * next table of its name. From version 0, the table that has the name now will do.
+     */
+    <T> T continuing(long version, Function<TableRoutes, T> reads) {
+        String id = version == 0 && pinnedId == null ? newestId() : knownId();
+        try {
+            return reads.apply(pinnedTo(id));
+        } catch (Refusal refusal) {
+            if (refusal.code() == ErrorCode.NOT_FOUND && pinnedId == null) {
+                // The caller has been told, so its next call may be about the next table.
+                floor.forget(id);
+            }
+            throw refusal;
+        }
+    }
+
+    private String knownId() {
+        return pinnedId != null ? pinnedId : floor.tableId().isEmpty() ? newestId() : floor.tableId();
     }
 
     private boolean isGone(String id) {

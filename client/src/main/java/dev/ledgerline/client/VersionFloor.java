@@ -22,6 +22,9 @@ final class VersionFloor {
 
     private volatile Seen highest = new Seen("", -1);
 
+    /** The table that last answered each thread, which is the one that its version numbers are of. */
+    private final ThreadLocal<String> answeredThread = ThreadLocal.withInitial(() -> "");
+
     /** Call it before sending: what other threads see while the request is in flight may rightly be newer. */
     Check before(boolean newest) {
         Seen floor = highest;
@@ -36,14 +39,23 @@ final class VersionFloor {
 
     synchronized void raise(Response reply, long version) {
         String tableId = tableId(reply);
+        answeredThread.set(tableId);
         if (version > highest.version() || !tableId.equals(highest.tableId())) {
             highest = new Seen(tableId, version);
         }
     }
 
-    /** The table that last answered, or the empty string. */
+    /** For a table that is gone. */
+    synchronized void forget(String tableId) {
+        answeredThread.remove();
+        if (tableId.equals(highest.tableId())) {
+            highest = new Seen("", -1);
+        }
+    }
+
+    /** The table that last answered this thread, or else any thread, or the empty string. */
     String tableId() {
-        return highest.tableId();
+        return answeredThread.get().isEmpty() ? highest.tableId() : answeredThread.get();
     }
 
     static String tableId(Response reply) {

@@ -43,6 +43,7 @@ final class FakeCoordinator implements AutoCloseable {
     final CountDownLatch brokenUploads = new CountDownLatch(1);
     final CountDownLatch pinged = new CountDownLatch(1);
     volatile boolean frozen;
+    volatile boolean hangsUp;
     volatile String refusalBeforeBody;
 
     private final ServerSocket listener;
@@ -110,7 +111,7 @@ final class FakeCoordinator implements AutoCloseable {
                 if (reply != null) {
                     socket.getOutputStream().write(reply.getBytes(UTF_8));
                 }
-            } while (reply != null && !reply.contains("Connection: close"));
+            } while (reply != null && !hangsUp && !reply.contains("Connection: close"));
         } catch (Exception gone) {
             // The client hung up, or the test is over.
         }

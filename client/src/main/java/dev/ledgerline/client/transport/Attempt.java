@@ -45,7 +45,7 @@ final class Attempt {
             String reason = abortReason;
             finish(false);
             throw reason == null ? e : new IOException(reason, e);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             finish(false);
             throw e;
         }
@@ -65,8 +65,11 @@ final class Attempt {
     private void write(Request.Body body, OutputStream out) throws IOException {
         mayHaveArrived = request.bodyBytes() >= 0;
         try {
-            body.writeTo(out);
-        } catch (RuntimeException | Error e) {
+            BodyOutput.write(body, out);
+        } catch (IOException broken) {
+            // The connection stays open for the refusal that may have come with the break.
+            throw broken;
+        } catch (Throwable e) {
             // The library would end the body properly on the way out, and half a commit would look whole.
             connection.close();
             throw e;

@@ -19,6 +19,9 @@ final class Call<T> {
 
     private static final Duration AVOID_DEAD_COORDINATOR = Duration.ofMillis(250);
 
+    /** What a proxy would answer to every repeat as well: the request is not allowed, or is too long for it. */
+    private static final Set<Integer> LASTING_STATUSES = Set.of(401, 403, 413, 414, 431);
+
     private final Transport transport;
     private final Endpoints endpoints;
     private final Request request;
@@ -39,9 +42,24 @@ final class Call<T> {
     }
 
     T run() {
+        try {
+            return attemptUntilAnswered();
+        } catch (Refusal refusal) {
+            throw refusal;
+        } catch (Exception e) {
+            // Callers take any other failure to mean that nothing was written, and delete their data files.
+            if (isInDoubt()) {
+                throw outcomeUnknown(e);
+            }
+            throw e;
+        }
+    }
+
+    private T attemptUntilAnswered() {
         while (true) {
             if (isCancelled()) {
-                throw giveUp(transport.isClosed() ? "The client is closed." : "The caller was interrupted.");
+                throw LedgerlineException.busy(
+                        transport.isClosed() ? "The client is closed." : "The caller was interrupted.");
             }
             Race race = transport.race(endpoints.next(tried), request);
             try {
@@ -59,20 +77,43 @@ final class Call<T> {
     }
 
     private T read(Race race, Response reply) throws IOException {
+        replyLost |= race.wasHedged();
         try {
-            transport.noteContact();
             if (reply.status() / 100 != 2) {
-                retryAfterMillis = retryAfterMillis(reply);
-                throw Refusal.of(reply, replyLost || race.wasHedged());
+                throw refusalIn(reply);
             }
+            reply.setFollowsLostReply(replyLost);
+            // A write has happened by now, whatever becomes of its reply.
+            replyLost |= request.isWrite();
+            transport.noteContact();
             transport.noteReply(reply);
-            reply.setFollowsLostReply(replyLost || race.wasHedged());
             return reader.read(reply);
-        } catch (IOException | RuntimeException | Error e) {
+        } catch (Throwable e) {
             reply.close();
-            replyLost |= race.wasHedged();
             throw e;
         }
+    }
+
+    private LedgerlineException refusalIn(Response reply) throws IOException {
+        retryAfterMillis = retryAfterMillis(reply);
+        Refusal refusal = Refusal.of(reply, replyLost);
+        if (refusal != null) {
+            transport.noteContact();
+            return refusal;
+        }
+        // A proxy may have passed the request on before it answered.
+        replyLost = true;
+        int status = reply.status();
+        String answer = "it answered with status " + status + ", but not as a Ledgerline coordinator does";
+        if (status >= 500 || (transport.hasHadContact() && !LASTING_STATUSES.contains(status))) {
+            throw new IOException(answer);
+        }
+        ErrorCode code = switch (status) {
+            case 401 -> ErrorCode.UNAUTHORIZED;
+            case 403 -> ErrorCode.FORBIDDEN;
+            default -> ErrorCode.BAD_REQUEST;
+        };
+        return new LedgerlineException(code, reply.url() + ": " + answer + ". Check the URL, and any proxy.");
     }
 
     private static long retryAfterMillis(Response reply) {
@@ -87,7 +128,7 @@ final class Call<T> {
                 race.first().endpoint().refusedAsBusy(Duration.ofMillis(retryAfterMillis + LONGEST_PAUSE_MILLIS));
             case OUTCOME_UNKNOWN -> replyLost = true;
             // This coordinator wrote nothing, but it did not get far enough to recognise a repeat.
-            case SPILL_CAP_EXCEEDED, UNAUTHORIZED, FORBIDDEN -> throw unlessInDoubt(refusal);
+            case SPILL_CAP_EXCEEDED, UNAUTHORIZED, FORBIDDEN -> throw isInDoubt() ? new LedgerlineException(refusal.code(), refusal.detail(), refusal) : refusal;
             default -> throw refusal;
         }
         tried.add(race.first().endpoint());
@@ -95,19 +136,18 @@ final class Call<T> {
         transport.noteSetback(refusal);
     }
 
-    /** Callers take a refusal to mean that nothing was written, and delete their data files. */
-    private LedgerlineException unlessInDoubt(LedgerlineException refusal) {
-        return replyLost && request.isWrite() ? giveUp(refusal.detail()) : refusal;
+    private boolean isInDoubt() {
+        return replyLost && request.isWrite();
     }
 
     private void refuseUntrusted(Race race, SSLHandshakeException e) {
         if (e.getCause() instanceof CertificateException) {
             String url = race.first().endpoint().url();
-            throw unlessInDoubt(new LedgerlineException(
+            throw new LedgerlineException(
                     ErrorCode.UNAUTHORIZED,
                     "The certificate of " + url + " is not trusted (" + e.getMessage()
                             + "). Name its authority's PEM file in LEDGERLINE_CA_CERT.",
-                    e));
+                    e);
         }
     }
 
@@ -135,7 +175,7 @@ final class Call<T> {
             return;
         }
         if (leftMillis(patience) <= 0) {
-            throw giveUp("No coordinator served the request within " + patience.toSeconds() + " s. " + lastFailure);
+            throw LedgerlineException.busy("No coordinator served the request within " + patience.toSeconds() + " s. " + lastFailure);
         }
         do {
             pause(Math.max(0, Math.min(leftMillis(patience), nextPauseMillis())));
@@ -174,12 +214,10 @@ final class Call<T> {
         }
     }
 
-    private LedgerlineException giveUp(String cause) {
-        if (!replyLost || !request.isWrite()) {
-            return LedgerlineException.busy(cause);
-        }
+    private LedgerlineException outcomeUnknown(Exception failure) {
+        String cause = failure instanceof LedgerlineException known ? known.detail() : failure + ".";
         String key = request.headers().get(Transport.IDEMPOTENCY_KEY);
         String remedy = key == null ? "" : " Repeat it with the idempotency key " + key + " to find out.";
-        return new LedgerlineException(ErrorCode.OUTCOME_UNKNOWN, cause + " The write may have happened." + remedy);
+        return new LedgerlineException(ErrorCode.OUTCOME_UNKNOWN, cause + " The write may have happened." + remedy, failure);
     }
 }

@@ -29,7 +29,7 @@ final class Connection {
     private static final long LONGEST_IDLE_NANOS = TimeUnit.SECONDS.toNanos(25);
 
     private final Socket socket = new Socket();
-    private final DefaultBHttpClientConnection http = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
+    private final DefaultBHttpClientConnection http = new WholeHeadConnection();
     private long idleSinceNanos;
 
     boolean isConnected() {
@@ -42,11 +42,7 @@ final class Connection {
         socket.setTcpNoDelay(true);
         detectSilentLoss();
         socket.connect(new InetSocketAddress(address.getHost(), port), CONNECT_MILLIS);
-        if (secure) {
-            http.bind(handshake(tls.get(), address.getHost(), port), socket);
-        } else {
-            http.bind(socket);
-        }
+        http.bind(secure ? handshake(tls.get(), address.getHost(), port) : socket);
     }
 
     /** A machine that was replaced answers probes on new connections, but says nothing on old ones until asked. */
@@ -78,6 +74,9 @@ final class Connection {
             } catch (IOException cutOff) {
                 // A coordinator that refuses a long upload says why, and hangs up without reading the rest.
                 ClassicHttpResponse refusal = receive(request);
+                if (refusal.getCode() < 400) {
+                    throw cutOff;
+                }
                 refusal.setHeader("Connection", "close");
                 return refusal;
             }
@@ -89,9 +88,6 @@ final class Connection {
 
     private ClassicHttpResponse receive(ClassicHttpRequest request) throws IOException, HttpException {
         ClassicHttpResponse response = http.receiveResponseHeader();
-        if (response == null) {
-            throw new EOFException("The connection was closed without a reply");
-        }
         if (MessageSupport.canResponseHaveBody(request.getMethod(), response)) {
             http.receiveResponseEntity(response);
         }

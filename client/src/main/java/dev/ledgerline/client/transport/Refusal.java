@@ -26,18 +26,15 @@ public final class Refusal extends LedgerlineException {
         return followsLostReply;
     }
 
-    static Refusal of(Response reply, boolean followsLostReply) throws IOException {
+    /** Null if something else has answered, such as a proxy, whose status says nothing about the request's fate. */
+    static @Nullable Refusal of(Response reply, boolean followsLostReply) throws IOException {
         String type = reply.header("Content-Type");
         byte[] body = reply.body().readNBytes(LARGEST_PROBLEM_BYTES);
-        if (type != null && type.startsWith("application/problem+json")) {
-            return of(Json.mapper().readTree(body), followsLostReply);
+        if (type == null || !type.startsWith("application/problem+json")) {
+            return null;
         }
-        // Something in between answered, such as a load balancer, so nothing is known about a write.
-        ErrorCode code =
-                reply.status() > 500 ? ErrorCode.OUTCOME_UNKNOWN : codeOf(known -> known.status() == reply.status());
-        String detail = reply.url() + " answered with status " + reply.status()
-                + ", but not as a Ledgerline coordinator does. Check the URL.";
-        return new Refusal(code, detail, null, followsLostReply);
+        JsonNode problem = Json.mapper().readTree(body);
+        return problem.path("code").isTextual() ? of(problem, followsLostReply) : null;
     }
 
     /** Reads an RFC 9457 problem. */
@@ -45,13 +42,13 @@ public final class Refusal extends LedgerlineException {
         String name = problem.path("code").asText();
         JsonNode current = problem.path("currentVersion");
         return new Refusal(
-                codeOf(known -> known.wireName().equals(name)),
+                codeOf(name),
                 problem.path("detail").asText(name),
                 current.isNumber() ? current.asLong() : null,
                 followsLostReply);
     }
 
-    private static ErrorCode codeOf(Predicate<ErrorCode> matches) {
-        return Arrays.stream(ErrorCode.values()).filter(matches).findFirst().orElse(ErrorCode.INTERNAL);
+    private static ErrorCode codeOf(String name) {
+        return Arrays.stream(ErrorCode.values()).filter(known -> known.wireName().equals(name)).findFirst().orElse(ErrorCode.INTERNAL);
     }
 }

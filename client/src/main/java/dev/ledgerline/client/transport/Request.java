@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
     /** Writes a request's body, once for each attempt. */
     public interface Body {
-        /** An {@code IOException} must come from {@code out}; failures of the body's own are unchecked. */
+        /** If it throws, the request is cut off. An {@code IOException} of its own reaches the caller unchecked. */
         void writeTo(OutputStream out) throws IOException;
     }
 

@@ -48,6 +48,10 @@ public final class Response implements AutoCloseable {
         try {
             return Json.mapper().readValue(bytes, type);
         } catch (JsonProcessingException e) {
+            if (!head.containsHeader("Content-Length") && !head.containsHeader("Transfer-Encoding")) {
+                // A reply that ends with its connection shows in no other way that it was cut off.
+                throw e;
+            }
             throw new LedgerlineException(
                     ErrorCode.INTERNAL,
                     url() + " did not answer as a Ledgerline coordinator does: " + e.getOriginalMessage(),

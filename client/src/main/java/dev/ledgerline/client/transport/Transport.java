@@ -79,6 +79,11 @@ public final class Transport implements AutoCloseable {
         contacted = true;
     }
 
+    /** Whether a coordinator has ever answered. */
+    boolean hasHadContact() {
+        return contacted;
+    }
+
     Duration patience() {
         return contacted ? settings.retryFor() : settings.connectFor();
     }
