@@ -1,5 +1,9 @@
 package dev.ledgerline.api;
 
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.type.LogicalType;
+import java.time.Instant;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonLocation;
@@ -58,9 +62,17 @@ public final class Json {
                     .build())
             .build();
 
+    private static final ObjectMapper STRICT = strictCopy();
+
     private static final Pattern PARSER_ADVICE = Pattern.compile("(?s)(: enable `| \\(not recognized as one since).*");
 
     private Json() {}
+
+    private static ObjectMapper strictCopy() {
+        ObjectMapper strict = MAPPER.copy().registerModule(StrictValues.module());
+        strict.coercionConfigFor(LogicalType.Boolean).setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail);
+        return strict;
+    }
 
     /**
      * Where every reader of users' JSON starts. Jackson would take a few thousand field names that differ only in their
@@ -89,7 +101,7 @@ public final class Json {
      * @throws LedgerlineException {@code bad_request} or {@code too_large}, naming the cause and the line
      */
     public static <T> T readRequest(byte[] json, Class<T> type) {
-        ObjectReader reader = MAPPER.readerFor(type)
+        ObjectReader reader = STRICT.readerFor(type)
                 .with(REQUESTS)
                 .with(
                         DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
@@ -130,6 +142,9 @@ public final class Json {
         if (failure instanceof InvalidFormatException invalid && invalid.getTargetType() == Duration.class) {
             return "\"" + pathOf(invalid)
                     + "\" must be a period in weeks, days, hours, minutes or seconds, such as P7D or PT12H.";
+        }
+        if (failure instanceof InvalidFormatException invalid && invalid.getTargetType() == Instant.class) {
+            return "\"" + pathOf(invalid) + "\" must be a time with an offset, such as 2026-12-01T08:00:00Z.";
         }
         if (failure instanceof MismatchedInputException mismatch) {
             return mismatch.getPath().isEmpty()

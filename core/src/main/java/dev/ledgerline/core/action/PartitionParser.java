@@ -1,5 +1,6 @@
 package dev.ledgerline.core.action;
 
+import java.nio.CharBuffer;
 import static dev.ledgerline.api.LedgerlineException.badRequest;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -91,6 +92,10 @@ final class PartitionParser {
             if (token.set(json).length() > 0) {
                 Objects.requireNonNull(column.codec)
                         .parse(token, Rounding.EXACT, slots.vector(column.slot), slots.row());
+                PartitionSpelling spelling = PartitionSpelling.of(column.field.type());
+                if (spelling != null) {
+                    spelling.require(CharBuffer.wrap(token.chars, token.start, token.length()));
+                }
             }
             token.encodeWhole(TextCodec.LONGEST_PARTITION_VALUE_BYTES);
             values.string(token.bytes, 0, token.byteCount);

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.condition;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.LedgerlineException;
@@ -86,6 +87,13 @@ final class Position {
         if (literal instanceof String text) {
             key = text.getBytes(UTF_8);
         } else if (binary && literal instanceof byte[] bytes) {
+            for (int i = 0; i < bytes.length; i++) {
+                if (bytes[i] == Keys.ABOVE_ALL_TEXT) {
+                    // No stored value has this byte. A cut maximum ends in it, and stands for all that may follow.
+                    byte[] upToIt = Arrays.copyOf(bytes, i + 1);
+                    return new Position(upToIt, upToIt);
+                }
+            }
             key = bytes.clone();
         }
         return key == null ? null : new Position(key, Keys.append(key, (byte) 0));

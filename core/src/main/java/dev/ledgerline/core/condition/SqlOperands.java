@@ -90,6 +90,9 @@ final class SqlOperands {
         } else if (node instanceof DateTimeLiteralExpression time) {
             return typed(time.getType().name(), SqlTokens.unquote(time.getValue()));
         } else if (node instanceof CastExpression cast
+                && cast.getFormat() == null
+                && cast.getColDataType().getArgumentsStringList() == null
+                && cast.getColDataType().getArrayData().isEmpty()
                 && value(unwrap(cast.getLeftExpression())) instanceof String text) {
             return typed(cast.getColDataType().getDataType(), text);
         } else if (node instanceof SignedExpression signed

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.condition;
 
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_NULL;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.CLOSING_BRACKET;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.EOF;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_COMMA;
@@ -47,7 +48,7 @@ final class SqlTokens {
     private static final Set<String> AFTER_NAME = Set.of(
             "", ")", ".", "and", "or", "not", "in", "is", "between", "like", "=", "<>", "!=", "<", "<=", ">", ">=");
     private static final Set<String> NEVER_NAMES = Set.of("and", "or", "not", "null", "true", "false");
-    private static final Pattern WORD = Pattern.compile("[a-z_]+");
+    private static final Pattern WORD = Pattern.compile("[a-z_][a-z0-9_]*");
 
     private final CCJSqlParser parser;
     private final Queue<List<Literal>> takenValues = new ArrayDeque<>();
@@ -89,7 +90,7 @@ final class SqlTokens {
         int negations = 0;
         int count = 0;
         String previous = "";
-        for (Token token = parser.getToken(1); token.kind != EOF; token = after(token)) {
+        for (Token token = withoutSlashComment(parser.getToken(1)); token.kind != EOF; token = after(token)) {
             String text = textOf(token);
             if (isName(previous, text, token)) {
                 token.kind = S_IDENTIFIER;
@@ -125,7 +126,7 @@ final class SqlTokens {
         return token.image.toLowerCase(Locale.ROOT);
     }
 
-    /** Unlinks each leading number or string with its comma. The last value stays, so the list still parses. */
+    /** Unlinks each leading number, string or null with its comma. The last value stays, so the list still parses. */
     private List<Literal> takeValues(Token opening) {
         List<Literal> values = new ArrayList<>();
         while (true) {
@@ -133,11 +134,12 @@ final class SqlTokens {
             boolean negative = after(opening).image.equals("-");
             Token value = negative ? after(opening.next) : opening.next;
             boolean isNumber = value.kind == S_LONG || value.kind == S_DOUBLE;
+            boolean isNull = !negative && value.kind == K_NULL;
             boolean isText = !negative && value.kind == S_CHAR_LITERAL && value.image.startsWith("'");
-            if (!(isNumber || isText) || after(value).kind != K_COMMA || after(value.next).kind == CLOSING_BRACKET) {
+            if (!(isNumber || isText || isNull) || after(value).kind != K_COMMA || after(value.next).kind == CLOSING_BRACKET) {
                 return values;
             }
-            values.add(new Literal(
+            values.add(isNull ? new Literal(null) : new Literal(
                     isText ? unquote(value.image) : Literals.number(negative ? "-" + value.image : value.image)));
             opening.next = value.next.next;
         }
@@ -145,9 +147,19 @@ final class SqlTokens {
 
     private Token after(Token token) {
         if (token.next == null) {
-            token.next = parser.token_source.getNextToken();
+            token.next = withoutSlashComment(parser.token_source.getNextToken());
         }
         return token.next;
+    }
+
+    /** JSqlParser skips the rest of a line from {@code //} on, which other dialects read as a division. */
+    private static Token withoutSlashComment(Token token) {
+        for (Token skipped = token.specialToken; skipped != null; skipped = skipped.specialToken) {
+            if (skipped.image.startsWith("//")) {
+                throw SqlReader.unsupported("//");
+            }
+        }
+        return token;
     }
 
     static void requireAtMost(int limit, int count, String what) {

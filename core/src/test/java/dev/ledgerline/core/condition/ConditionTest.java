@@ -48,6 +48,10 @@ class ConditionTest {
             due = '2026-02-30'         | not a date
             due > TIMESTAMP 'noon'     | not a timestamp
             id + 1 = 2                 | cannot use
+            id = 10 // 2 OR id = 7     | cannot use //
+            // id = 1                  | cannot use //
+            due = CAST('2026-01-02' AS DATE FORMAT 'YYYY-DD-MM') | cannot use
+            due = CAST('2026-01-02 10:00:00.5' AS TIMESTAMP(0))  | cannot use
             lower(note) = 'a'          | lower(note)
             id LIKE '1%'               | needs a string column
             note ILIKE 'a%'            | ILIKE
@@ -70,7 +74,7 @@ class ConditionTest {
                 .toList();
         assertThat(keywords).contains("KEY", "CURRENT", "CASE");
 
-        for (String name : Stream.concat(keywords.stream(), Stream.of("number", "day", "date"))
+        for (String name : Stream.concat(keywords.stream(), Stream.of("number", "day", "date", "int4", "float8"))
                 .toList()) {
             for (String sql :
                     List.of("? = 1", "2 > ?", "NOT ? IN (1, 2) AND ? NOT IN (3)", "(? IS NULL) OR ? BETWEEN 1 AND 2")) {
@@ -146,5 +150,11 @@ class ConditionTest {
 
     private static String nested(int depth) {
         return "(".repeat(depth) + "id = 1" + ")".repeat(depth);
+    }
+
+    @Test
+    void aNullInALongListDoesNotCountItsValuesAsWords() {
+        assertThat(SqlReader.read("id IN (NULL," + "1,".repeat(Condition.MAX_TOKENS / 2) + "2)"))
+                .isInstanceOf(Expression.In.class);
     }
 }

@@ -72,6 +72,9 @@ class PruningRulesTest {
             string    | "abcdefghijklmnopqrstuvwxyz0123456" | "abcdefghijklmnopqrstuvwxyz012345" | x = 'z' | false
             string    | "abcdefghijklmnopqrstuvwxyz012345"  | "abcdefghijklmnopqrstuvwxyz01234"  | x = 'z' | true
             binary    | "ab"             | "ab"             | x = X'6162'                     | true
+            binary    | "ab"             | "ab"             | x >= X'6162ff01'                | false
+            binary    | "a" | "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa" | x = X'6161616161616161616161616161616161616161616161616161616161616161ff01' | true
+            binary    | "a" | "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa" | x > X'6161616161616161616161616161616161616161616161616161616161616161ff'   | true
             """)
     void aFileIsKeptOnlyIfItsBoundsAllowAMatch(
             String type, String minimum, String maximum, String where, boolean kept) {
