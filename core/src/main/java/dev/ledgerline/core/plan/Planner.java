@@ -1,5 +1,6 @@
 package dev.ledgerline.core.plan;
 
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
@@ -26,15 +27,22 @@ public final class Planner implements AutoCloseable {
     public static final int MAX_SPLITS = 100_000;
 
     private static final int FILES_PER_VISIT = 8192;
+    private static final int SELECTIONS_PART_OF_CACHE = 6;
 
     final PlanContext context;
     private final MemoryBudget budget;
     private final ConditionMemory conditions;
+    private final Allowance selections;
 
     public Planner(Resources resources) {
         this.context = new PlanContext(resources);
         this.budget = resources.memory();
         this.conditions = new ConditionMemory(resources);
+        this.selections = new Allowance(
+                "checking commits against what they read",
+                resources.cache().capacityBytes() / SELECTIONS_PART_OF_CACHE,
+                resources.platform(),
+                resources.cache().newLoan()::resize);
     }
 
     /** Parses SQL once there is memory for it, or is refused with {@code busy}. A caller may hold only one at a time. */
@@ -80,6 +88,11 @@ public final class Planner implements AutoCloseable {
         return rows;
     }
 
+    /** Waits for the memory to keep what {@link #select} returns, or is refused with {@code busy}. */
+    public Allowance.Share holdSelection(long bytes) {
+        return selections.take(bytes);
+    }
+
     /** Exactly {@code count} ranges, some of which may be empty. They hold for any layout of the same files. */
     public Splits split(List<MaskedRun> files, Condition condition, int count) {
         if (count < 1 || count > MAX_SPLITS) {
@@ -101,7 +114,7 @@ public final class Planner implements AutoCloseable {
             Splitter splitter = new Splitter(pruner, budget);
             long planned = splitter.survey(splitCount(liveFiles(files), filesPerSplit));
             return new Splits(
-                    planned, splitter.cut(Math.min(splitCount(planned, filesPerSplit), splitter.affordableRanges())));
+                    planned, splitter.cutAtMost(splitCount(planned, filesPerSplit)));
         }
     }
 

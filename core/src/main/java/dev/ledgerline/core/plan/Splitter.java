@@ -1,5 +1,6 @@
 package dev.ledgerline.core.plan;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.core.action.PathRules;
@@ -31,6 +32,7 @@ final class Splitter {
     private List<Selection> sample = new ArrayList<>();
     private long stride = 1;
     private long seen;
+    private int longestPathBytes;
 
     Splitter(Pruner pruner, MemoryBudget budget) {
         this.pruner = pruner;
@@ -70,47 +72,69 @@ final class Splitter {
         return thinned;
     }
 
-    /** After {@link #survey}: how many ranges' paths fit in half of the plans' memory. */
-    int affordableRanges() {
-        return (int)
-                Math.min(Integer.MAX_VALUE, budget.shareBytes(Use.PLAN) / 2 / (BYTES_PER_SAMPLE + longestPathBytes()));
-    }
-
     /** After {@link #survey}. With fewer files than ranges, some ranges are empty. */
     List<KeyRange> cut(int ranges) {
         try (Reservation memory = budget.reserve(Use.PLAN, "splitting a plan", 0)) {
-            byte[][] paths = samplePaths(ranges, memory);
-            List<KeyRange> cuts = new ArrayList<>();
-            String from = null;
-            for (int i = 1; i < ranges; i++) {
-                String to = paths.length == 0 ? "" : new String(paths[(int) ((long) i * paths.length / ranges)], UTF_8);
-                cuts.add(new KeyRange(from, to));
-                from = to;
-            }
-            cuts.add(new KeyRange(from, null));
-            return cuts;
+            return cutAt(samplePaths(ranges, memory), ranges);
         }
     }
 
-    /** In order. Thins the sample until even the longest paths would fit in memory. */
+    /** After {@link #survey}: up to {@code ranges}, and no more than there is memory for. */
+    List<KeyRange> cutAtMost(int ranges) {
+        try (Reservation memory = budget.reserve(Use.PLAN, "splitting a plan", 0)) {
+            byte[][] paths = samplePaths(ranges, memory);
+            long affordable = budget.shareBytes(Use.PLAN) / 2 / (BYTES_PER_SAMPLE + longestPathBytes);
+            return cutAt(paths, (int) Math.max(1, Math.min(Math.min(ranges, paths.length), affordable)));
+        }
+    }
+
+    private static List<KeyRange> cutAt(byte[][] paths, int ranges) {
+        List<KeyRange> cuts = new ArrayList<>();
+        String from = null;
+        for (int i = 1; i < ranges; i++) {
+            String to = paths.length == 0 ? "" : new String(paths[(int) ((long) i * paths.length / ranges)], UTF_8);
+            cuts.add(new KeyRange(from, to));
+            from = to;
+        }
+        cuts.add(new KeyRange(from, null));
+        return cuts;
+    }
+
+    /** In order. A path that is longer than the guess is not copied, and the sample is then taken again. */
     private byte[][] samplePaths(int ranges, Reservation memory) {
+        longestPathBytes = guessLongestPathBytes();
+        while (true) {
+            byte[][] paths = new byte[thinToFit(ranges, memory)][];
+            Backlog backlog = new Backlog();
+            sample.forEach(backlog::add);
+            List<Backlog.Piece> reads = backlog.take(Integer.MAX_VALUE, SAMPLES_PER_READ);
+            AtomicInteger longest = new AtomicInteger();
+            pruner.inParallel(
+                    reads.size(),
+                    i -> longest.accumulateAndGet(
+                            readPaths(reads.get(i).open(false), paths, i * SAMPLES_PER_READ), Math::max));
+            if (longest.get() <= longestPathBytes) {
+                Arrays.sort(paths, Arrays::compareUnsigned);
+                return paths;
+            }
+            longestPathBytes = longest.get();
+        }
+    }
+
+    /** Thins the sample until even the longest paths would fit in memory, and returns its size. */
+    private int thinToFit(int ranges, Reservation memory) {
         long count = (seen + stride - 1) / stride;
-        int bytesEach = BYTES_PER_SAMPLE + longestPathBytes();
+        int bytesEach = BYTES_PER_SAMPLE + longestPathBytes;
         while (count > 1 && (count > (long) ranges * SAMPLES_PER_RANGE || !memory.tryResize(count * bytesEach))) {
             sample = everyNth(sample, 2, 0);
+            stride *= 2;
             count = (count + 1) / 2;
         }
-        Backlog backlog = new Backlog();
-        sample.forEach(backlog::add);
-        List<Backlog.Piece> reads = backlog.take(Integer.MAX_VALUE, SAMPLES_PER_READ);
-        byte[][] paths = new byte[(int) count][];
-        pruner.inParallel(reads.size(), i -> readPaths(reads.get(i).open(false), paths, i * SAMPLES_PER_READ));
-        Arrays.sort(paths, Arrays::compareUnsigned);
-        return paths;
+        return (int) count;
     }
 
     /** Judged by the first sample of each run, with room for some that are longer. */
-    private int longestPathBytes() {
+    private int guessLongestPathBytes() {
         int longest = 0;
         for (Selection selection : sample) {
             EntryCursor entry = selection.run().entries(selection.rows());
@@ -119,12 +143,18 @@ final class Splitter {
         return Math.min(PathRules.LONGEST_PATH_BYTES, 2 * longest);
     }
 
-    private static void readPaths(List<Selection> selections, byte[][] into, int first) {
+    /** Returns the length of the longest. */
+    private int readPaths(List<Selection> selections, byte[][] into, int first) {
         int at = first;
+        int longest = 0;
         for (Selection selection : selections) {
             for (EntryCursor entry = selection.run().entries(selection.rows()); entry.advance(); ) {
-                into[at++] = Arrays.copyOf(entry.pathBytes(), entry.pathLength());
+                longest = Math.max(longest, entry.pathLength());
+                if (longest <= longestPathBytes) {
+                    into[at++] = Arrays.copyOf(entry.pathBytes(), entry.pathLength());
+                }
             }
         }
+        return longest;
     }
 }

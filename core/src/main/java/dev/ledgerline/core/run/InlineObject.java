@@ -9,11 +9,15 @@ final class InlineObject extends RunObject {
     /** Bounds are many times their stored size, so only those of the first columns that are asked for are kept. */
     private static final int LEAST_BYTES_FOR_BOUNDS = 8 << 10;
 
+    /** Partition values can decode to a hundred times their stored size, which is all that their owners count. */
+    private static final int LEAST_BYTES_FOR_THE_REST = 2 << 10;
+
     private final byte[] bytes;
     /** Copied on write. A lost race only means decoding again. */
     private volatile @Nullable Retained[] kept = {};
 
     private volatile long boundsBytes;
+    private volatile long restBytes;
 
     InlineObject(RunId run, byte[] bytes) {
         super(run, 0);
@@ -65,6 +69,12 @@ final class InlineObject extends RunObject {
                     return (T) value;
                 }
                 boundsBytes = withThese;
+            } else if (number != FOOTER) {
+                long withThis = restBytes + value.retainedBytes();
+                if (withThis > Math.max(LEAST_BYTES_FOR_THE_REST, bytes.length)) {
+                    return (T) value;
+                }
+                restBytes = withThis;
             }
             @Nullable Retained[] known = kept;
             known = Arrays.copyOf(known, Math.max(known.length, number - FOOTER + 1));

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.plan;
 
+import dev.ledgerline.core.memory.MemoryBudget.Use;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -55,5 +57,18 @@ class SplitTest {
                         .splitEvery(fixture.files, fixture.where("FALSE"), 1_000)
                         .ranges())
                 .containsExactly(KeyRange.ALL);
+    }
+
+    @Test
+    void rangesFitInMemoryThoughTheFirstPathIsMuchShorterThanTheRest() {
+        String folder = "x".repeat(990);
+        fixture.add(IntStream.range(0, 30_000)
+                .mapToObj(file -> "{\"add\":{\"path\":\"" + (file == 0 ? "a" : folder + file) + "\",\"size\":1}}\n"));
+
+        List<KeyRange> ranges =
+                fixture.planner.splitEvery(fixture.files, fixture.where(null), 1).ranges();
+
+        assertThat((long) ranges.size() * folder.length())
+                .isBetween(1L << 20, fixture.resources.memory().shareBytes(Use.PLAN) / 2);
     }
 }
