@@ -35,4 +35,9 @@ public record MergeInfo(
     public MergeInfo {
         work = JsonValues.absentIfNull(work);
     }
+
+    /** A merge whose plan cleanup has deleted. Its read version and its numbers of files and tasks are -1. */
+    public static MergeInfo committedLongAgo(String id, long version, long slot) {
+        return new MergeInfo(id, -1, -1, -1, null, COMMITTED, List.of(), version, slot, null);
+    }
 }

@@ -27,6 +27,9 @@ final class AlterCommand extends TableCommand {
     private @Nullable Duration retention;
 
     @Mixin
+    private KeyOption key = new KeyOption();
+
+    @Mixin
     private OutputOption output = new OutputOption();
 
     @Override
@@ -36,6 +39,7 @@ final class AlterCommand extends TableCommand {
         }
         List<Field> added =
                 columns.stream().flatMap(text -> Columns.parse(text).stream()).toList();
-        output.printVersion("Altered " + table.name() + " in", table.alter(new TableChange(added, retention)));
+        output.printVersion(
+                "Altered " + table.name() + " in", table.alter(new TableChange(added, retention), key.value()));
     }
 }

@@ -96,6 +96,21 @@ class CommandsTest {
     }
 
     @Test
+    void aRestoreOrAlterationIsKnownAgainByItsKey() throws IOException {
+        String[] restore = {"restore", table, "--version", "1", "--idempotency-key", "undo", "--json"};
+        String[] alter = {"alter", table, "--retention", "1s", "--idempotency-key", "shorten", "--json"};
+        commit(REMOVE_LIGHT);
+        String restored = product.output(restore);
+        String altered = product.output(alter);
+        for (int asked = 0; product.run("describe", table, "--version", "1").status() == 0; asked++) {
+            assertThat(asked).as("looks at version 1 before it expired").isLessThan(100);
+        }
+
+        assertThat(product.output(restore)).isEqualTo(restored);
+        assertThat(product.output(alter)).isEqualTo(altered);
+    }
+
+    @Test
     void eachFailureHasItsOwnStatusAndNamesItsCause() throws IOException {
         assertFailure(commit(LIGHT + "{nonsense"), 2, "2");
         assertFailure(product.run("files", table, "--wher", "x"), 2, "--where");

@@ -186,12 +186,18 @@ public final class TableClient {
      * @return the version reached
      */
     public long changes(long from, @Nullable Long to, Duration wait, ChangeListener listener) {
-        return routes.continuing(from, same -> transport.send(changesRequest(same, from, to, wait), new ChangeFeed().ofRange(listener, routes.floor())));
+        return routes.continuing(
+                from,
+                same -> transport.send(
+                        changesRequest(same, from, to, wait), new ChangeFeed().ofRange(listener, routes.floor())));
     }
 
     /** Like {@link #changes}, as the coordinator's own JSON Lines without the end line. Buffer {@code out}. */
     public long copyChanges(long from, @Nullable Long to, Duration wait, OutputStream out) {
-        return routes.continuing(from, same -> transport.send(changesRequest(same, from, to, wait), new ChangeFeed().copyingTo(out, routes.floor())));
+        return routes.continuing(
+                from,
+                same -> transport.send(
+                        changesRequest(same, from, to, wait), new ChangeFeed().copyingTo(out, routes.floor())));
     }
 
     /**

@@ -1,9 +1,5 @@
 package dev.ledgerline.client;
 
-import dev.ledgerline.api.Split;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
 import static dev.ledgerline.client.FakeCoordinator.cutOff;
 import static dev.ledgerline.client.FakeCoordinator.ok;
 import static dev.ledgerline.client.FakeCoordinator.plan;
@@ -18,6 +14,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.Split;
 import dev.ledgerline.client.FakeCoordinator.Received;
 import java.io.EOFException;
 import java.io.IOException;
@@ -25,9 +22,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,7 +87,8 @@ class DoubtTest extends Fakes {
         LedgerlineException failure = failureOf(() -> table(fake).commit(once));
 
         assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
-        assertThat(failure.detail()).contains("spool is gone", fake.received.get(0).key());
+        assertThat(failure.detail())
+                .contains("spool is gone", fake.received.get(0).key());
     }
 
     @ParameterizedTest
@@ -117,10 +118,19 @@ class DoubtTest extends Fakes {
     static Stream<Arguments> everyKindOfReply() {
         return Stream.of(
                 call(version(12), table -> table.commit(ONE_FILE), 12L),
-                call(problem(ErrorCode.CONFLICT), table -> failureOf(() -> table.commit(ONE_FILE)).code(), ErrorCode.CONFLICT),
-                call(plan(12, ADD + END), table -> table.plan(PlanRequest.where(null)).toList().size(), 1),
+                call(
+                        problem(ErrorCode.CONFLICT),
+                        table -> failureOf(() -> table.commit(ONE_FILE)).code(),
+                        ErrorCode.CONFLICT),
+                call(
+                        plan(12, ADD + END),
+                        table -> table.plan(PlanRequest.where(null)).toList().size(),
+                        1),
                 call(ok(ADD + END), table -> seen(sink -> table.actions(12, sink)), List.of("a")),
-                call(ok(COMMIT + ADD + END), table -> seen(sink -> table.changes(11, null, Duration.ZERO, sink)), List.of("a")));
+                call(
+                        ok(COMMIT + ADD + END),
+                        table -> seen(sink -> table.changes(11, null, Duration.ZERO, sink)),
+                        List.of("a")));
     }
 
     private static Arguments call(String reply, Function<TableClient, Object> call, Object expected) {
@@ -134,7 +144,8 @@ class DoubtTest extends Fakes {
         String whole = cutOff(reply, 0);
         AtomicInteger length = new AtomicInteger();
         AtomicInteger turn = new AtomicInteger();
-        FakeCoordinator.Script cutOnce = request -> turn.getAndIncrement() == 0 ? whole.substring(0, length.get()) : whole;
+        FakeCoordinator.Script cutOnce =
+                request -> turn.getAndIncrement() == 0 ? whole.substring(0, length.get()) : whole;
         FakeCoordinator[] fakes = {coordinator(cutOnce), coordinator(cutOnce)};
         Stream.of(fakes).forEach(fake -> fake.hangsUp = true);
 
@@ -179,7 +190,8 @@ class DoubtTest extends Fakes {
                 answering(version(3), problem(ErrorCode.NOT_FOUND), version(5).replace("first", "second"));
         TableClient table = client(Duration.ofSeconds(30), fake).table("t");
 
-        assertThat(failureOf(() -> table.restore(1, CommitOptions.NONE.withVersion(4))).code())
+        assertThat(failureOf(() -> table.restore(1, CommitOptions.NONE.withVersion(4)))
+                        .code())
                 .isEqualTo(ErrorCode.NOT_FOUND);
         assertThat(fake.received.get(1).target()).endsWith("/restore?version=4");
     }

@@ -1,6 +1,5 @@
 package dev.ledgerline.s3;
 
-import dev.ledgerline.core.store.CacheFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.DeadRows;
 import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.CacheFile;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.ManualClock;
 import java.io.IOException;

@@ -108,11 +108,12 @@ final class Call<T> {
         if (status >= 500 || (transport.hasHadContact() && !LASTING_STATUSES.contains(status))) {
             throw new IOException(answer);
         }
-        ErrorCode code = switch (status) {
-            case 401 -> ErrorCode.UNAUTHORIZED;
-            case 403 -> ErrorCode.FORBIDDEN;
-            default -> ErrorCode.BAD_REQUEST;
-        };
+        ErrorCode code =
+                switch (status) {
+                    case 401 -> ErrorCode.UNAUTHORIZED;
+                    case 403 -> ErrorCode.FORBIDDEN;
+                    default -> ErrorCode.BAD_REQUEST;
+                };
         return new LedgerlineException(code, reply.url() + ": " + answer + ". Check the URL, and any proxy.");
     }
 
@@ -128,7 +129,8 @@ final class Call<T> {
                 race.first().endpoint().refusedAsBusy(Duration.ofMillis(retryAfterMillis + LONGEST_PAUSE_MILLIS));
             case OUTCOME_UNKNOWN -> replyLost = true;
             // This coordinator wrote nothing, but it did not get far enough to recognise a repeat.
-            case SPILL_CAP_EXCEEDED, UNAUTHORIZED, FORBIDDEN -> throw isInDoubt() ? new LedgerlineException(refusal.code(), refusal.detail(), refusal) : refusal;
+            case SPILL_CAP_EXCEEDED, UNAUTHORIZED, FORBIDDEN ->
+                throw isInDoubt() ? new LedgerlineException(refusal.code(), refusal.detail(), refusal) : refusal;
             default -> throw refusal;
         }
         tried.add(race.first().endpoint());
@@ -175,7 +177,8 @@ final class Call<T> {
             return;
         }
         if (leftMillis(patience) <= 0) {
-            throw LedgerlineException.busy("No coordinator served the request within " + patience.toSeconds() + " s. " + lastFailure);
+            throw LedgerlineException.busy(
+                    "No coordinator served the request within " + patience.toSeconds() + " s. " + lastFailure);
         }
         do {
             pause(Math.max(0, Math.min(leftMillis(patience), nextPauseMillis())));
@@ -218,6 +221,7 @@ final class Call<T> {
         String cause = failure instanceof LedgerlineException known ? known.detail() : failure + ".";
         String key = request.headers().get(Transport.IDEMPOTENCY_KEY);
         String remedy = key == null ? "" : " Repeat it with the idempotency key " + key + " to find out.";
-        return new LedgerlineException(ErrorCode.OUTCOME_UNKNOWN, cause + " The write may have happened." + remedy, failure);
+        return new LedgerlineException(
+                ErrorCode.OUTCOME_UNKNOWN, cause + " The write may have happened." + remedy, failure);
     }
 }

@@ -6,7 +6,6 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An error that a coordinator answered with. */
@@ -49,6 +48,9 @@ public final class Refusal extends LedgerlineException {
     }
 
     private static ErrorCode codeOf(String name) {
-        return Arrays.stream(ErrorCode.values()).filter(known -> known.wireName().equals(name)).findFirst().orElse(ErrorCode.INTERNAL);
+        return Arrays.stream(ErrorCode.values())
+                .filter(known -> known.wireName().equals(name))
+                .findFirst()
+                .orElse(ErrorCode.INTERNAL);
     }
 }

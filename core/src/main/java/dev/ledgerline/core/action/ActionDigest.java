@@ -7,6 +7,9 @@ import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Tells a repeated commit from another one under the same idempotency key. It is a sum over actions of a hash of their
@@ -26,15 +29,39 @@ public final class ActionDigest {
         return of(rows, REMOVE);
     }
 
+    /** Adds to each {@code sums[n]} the digest that the rows would have in a table with only its first n leaves. */
+    public static void sumAddsByLeaves(RowBatch rows, long[] sums) {
+        long[] hashes = ofEntries(rows);
+        rows.streams().stream()
+                .filter(stream -> stream.equals(StreamId.NUM_RECORDS) || stream.role() == StreamId.Role.PARTITION)
+                .forEach(stream -> fold(rows.vector(stream), stream.code(), hashes));
+        Map<Integer, List<StreamId>> byLeaf = rows.streams().stream()
+                .filter(stream -> stream.role().isOfLeaf())
+                .collect(Collectors.groupingBy(StreamId::column));
+        for (int leaves = 0; leaves < sums.length; leaves++) {
+            sums[leaves] += sum(hashes, ADD);
+            byLeaf.getOrDefault(leaves, List.of()).forEach(stream -> fold(rows.vector(stream), stream.code(), hashes));
+        }
+    }
+
     private static long of(RowBatch rows, long kind) {
+        long[] hashes = ofEntries(rows);
+        for (StreamId stream : rows.streams()) {
+            fold(rows.vector(stream), stream.code(), hashes);
+        }
+        return sum(hashes, kind);
+    }
+
+    private static long[] ofEntries(RowBatch rows) {
         long[] hashes = new long[rows.rows()];
         fold(rows.paths(), -1, hashes);
         fold(rows.sizes(), -2, hashes);
         fold(rows.modificationTimes(), -3, hashes);
         fold(rows.flags(), -4, hashes);
-        for (StreamId stream : rows.streams()) {
-            fold(rows.vector(stream), stream.code(), hashes);
-        }
+        return hashes;
+    }
+
+    private static long sum(long[] hashes, long kind) {
         long digest = 0;
         for (long hash : hashes) {
             digest += mix(hash + kind);

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.action;
 
-import java.nio.CharBuffer;
 import static dev.ledgerline.api.LedgerlineException.badRequest;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.action.ActionSchema.Column;
 import java.io.IOException;
+import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 

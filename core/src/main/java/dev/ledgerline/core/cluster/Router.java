@@ -14,6 +14,7 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.Witnesses;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -82,9 +83,10 @@ public final class Router {
         return Pending.begin(() -> delivery.deliver(head.peek()))
                 .recovering(NotSequencerException.class, moved -> delivery.repeat())
                 .recovering(LedgerlineException.class, e -> {
-                    // "Nothing was written" would be true only of the last attempt. These two come before the look for
-                    // its key.
-                    boolean tellsNothing = e.code() == ErrorCode.BUSY || e.code() == ErrorCode.NOT_FOUND;
+                    // "Nothing was written" would be true only of the last attempt. A conflict alone is sure to have
+                    // come
+                    // after the look for its key.
+                    boolean tellsNothing = e.code() != ErrorCode.CONFLICT && e.code() != ErrorCode.OUTCOME_UNKNOWN;
                     throw delivery.inDoubt && tellsNothing ? outcomeUnknown(e.detail()) : e;
                 });
     }
@@ -169,7 +171,12 @@ public final class Router {
     }
 
     public void takeOver(TableState seen) {
-        table.takeover().attempt(seen, peers.self());
+        try {
+            table.takeover().attempt(seen, peers.self());
+        } catch (LedgerlineException e) {
+            // A coordinator's trouble with the store is no answer to a client's request, which may be a repeat.
+            throw e.code() == ErrorCode.BAD_REQUEST && !peers.self().isEmpty() ? new StoreException(e.detail(), e) : e;
+        }
     }
 
     private Pending<Request.Answer> carryOut(Request request, @Nullable Leader leader) {

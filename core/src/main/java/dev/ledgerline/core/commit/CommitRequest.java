@@ -49,8 +49,11 @@ public record CommitRequest(
             throw LedgerlineException.badRequest(
                     "A commit's where and isolation describe a read, so give its readVersion too.");
         }
-        String key = KeySearch.hashOrMint("client", options.idempotencyKey(), platform);
-        return new CommitRequest(tableId, change, options, key, null, null, null, false, null);
+        return new CommitRequest(tableId, change, options, keyOf(options, platform), null, null, null, false, null);
+    }
+
+    public static String keyOf(CommitOptions options, Platform platform) {
+        return KeySearch.hashOrMint("client", options.idempotencyKey(), platform);
     }
 
     public static CommitRequest ofMerge(String tableId, Change change, CommitOptions options, RunId merge) {
@@ -93,12 +96,12 @@ public record CommitRequest(
 
     /** The answer to this request, given that an earlier commit had its key. */
     public CommitResult resultFrom(Receipt earlier) {
-        boolean skipped = earlier.digest() == ~change.digest();
-        if (!skipped && earlier.digest() != change.digest()) {
+        CommitResult result = earlier.answerTo(change.digest());
+        if (result == null) {
             throw LedgerlineException.badRequest("This Idempotency-Key was used for version " + earlier.version()
                     + ", with other actions. Nothing was written. Give each commit a key of its own.");
         }
-        return new CommitResult(earlier.version(), skipped);
+        return result;
     }
 
     /** What is remembered of this request if it is skipped at {@code version}. */

@@ -12,6 +12,7 @@ import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Planner;
@@ -72,18 +73,26 @@ public final class Committer {
         if (findings != null) {
             attempt.resolution.assume(findings);
         }
-        return table.sequencer().begin(attempt).map(decided -> attempt.result);
+        if (readCheck == null && request.options().readVersion() != null) {
+            // It keeps its thread, since it holds memory that others wait for in theirs.
+            try (attempt) {
+                return Pending.done(attempt.begin().finish());
+            }
+        }
+        return attempt.begin();
     }
 
-    private final class Attempt implements Proposal {
+    private final class Attempt implements Proposal, AutoCloseable {
         private final CommitRequest request;
         private final Change change;
         private final long inlineBytes;
         private final CommitOptions options;
         private final KeySearch key;
+        private final LastingRefusal refusal;
         private final Resolution resolution;
         private final SingleUse singleUse;
         private @Nullable ReadCheck readCheck;
+        private Allowance.@Nullable Share readMemory;
         /** Held back until the key has been looked for in the newest state, since this may be a repeat. */
         private @Nullable LedgerlineException expired;
 
@@ -96,15 +105,38 @@ public final class Committer {
             this.inlineBytes = change.inlineBytes();
             this.options = request.options();
             this.key = new KeySearch(table.storage(), request.key());
+            this.refusal = new LastingRefusal(table.storage(), request);
             this.resolution = new Resolution(table.storage(), change);
             // A merge marked its runs as they were handed in, and commits once.
             this.singleUse = new SingleUse(table, request.merge() == null ? change : Change.EMPTY);
             this.readCheck = readCheck;
         }
 
+        Pending<CommitResult> begin() {
+            Pending<?> decided = table.sequencer().begin(this);
+            // What the sender does about a refusal may block.
+            return new Pending<>(decided.smooth().thenApply(smooth -> smooth && !refusal.isDecided()), () -> {
+                decided.finish();
+                refusal.passOn();
+                return result;
+            });
+        }
+
+        @Override
+        public void close() {
+            if (readMemory != null) {
+                readMemory.close();
+            }
+        }
+
+        /** Whether the answer needs no look at the actions. */
+        private boolean isDecided(TableState state) {
+            return !request.isFor(state) || key.findIn(state.layout()) != null || refusal.findIn(state) != null;
+        }
+
         @Override
         public void prepare(TableState recent) {
-            if (!request.isFor(recent) || key.findIn(recent.layout()) != null || isStale(recent)) {
+            if (isDecided(recent) || isStale(recent)) {
                 return;
             }
             checkpointer.relieve(inlineBytes);
@@ -130,6 +162,7 @@ public final class Committer {
         private TableState lookUp() {
             TableState state = table.head().peek();
             key.findIn(state.layout());
+            refusal.findIn(state);
             resolution.prepare(state.files());
             return state;
         }
@@ -152,7 +185,7 @@ public final class Committer {
                             <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
                     && singleUse.versionsBehind(draft) <= QUICK_VERSIONS
                     && (readCheck == null || readCheck.versionsBehind(draft) <= QUICK_VERSIONS);
-            return quick || !request.isFor(draft) || key.findIn(draft.layout()) != null;
+            return quick || isDecided(draft);
         }
 
         @Override
@@ -162,6 +195,7 @@ public final class Committer {
 
         @Override
         public List<Entry> decide(TableState draft) {
+            refusal.forget();
             table.requireSame(draft, request.tableId());
             // The key comes before any conflict: a repeated remove would find its own path dead.
             Receipt earlier = key.findIn(draft.layout());
@@ -170,6 +204,15 @@ public final class Committer {
                 return List.of();
             }
             long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
+            if (request.columns() != null
+                    && request.columns() != draft.definition().schema().size()) {
+                // No outcome yet: the sender reads the actions again.
+                throw conflict("The table has gained columns since the actions were read.", draft);
+            }
+            return refusal.decide(draft, timeMillis, () -> decideAnew(draft, timeMillis));
+        }
+
+        private List<Entry> decideAnew(TableState draft, long timeMillis) {
             Entry.Epoch epoch = epoch();
             if (epoch != null
                     && draft.epochs().containsKey(epoch.app())
@@ -195,10 +238,6 @@ public final class Committer {
         }
 
         private void requireAdmissible(TableState draft) {
-            if (request.columns() != null
-                    && request.columns() != draft.definition().schema().size()) {
-                throw conflict("The table has gained columns since the actions were read.", draft);
-            }
             request.requireNext(draft);
             if (request.merge() != null && draft.merge(request.merge()).isEmpty()) {
                 throw LedgerlineException.notFound("Merge " + request.merge() + " was abandoned or has expired.");
@@ -243,8 +282,15 @@ public final class Committer {
             TableState head = table.current();
             table.versions().requireRetained(head, readVersion);
             try (HeldCondition where = planner.parse(options.where(), head.definition())) {
-                return ReadCheck.ofPlan(table, planner, head, readVersion, where.condition(), options.serializable())
+                close();
+                Allowance.Share memory = planner.holdSelection(
+                        ReadCheck.mostBytes(table.at(head, readVersion).files()) + where.retainedBytes());
+                readMemory = memory;
+                ReadCheck check = ReadCheck.ofPlan(
+                                table, planner, head, readVersion, where.condition(), options.serializable())
                         .andPaths(head, resolution.removes());
+                memory.keep(2 * check.retainedBytes() + where.retainedBytes());
+                return check;
             }
         }
 

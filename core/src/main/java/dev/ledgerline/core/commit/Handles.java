@@ -3,6 +3,7 @@ package dev.ledgerline.core.commit;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.action.PathRules;
+import dev.ledgerline.core.action.RunFit;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.Duplicates;
@@ -18,7 +19,7 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** Checks runs that were written elsewhere, before they are trusted like the coordinator's own. */
 public final class Handles {
@@ -30,7 +31,7 @@ public final class Handles {
 
     private Handles() {}
 
-    /** Decodes a client's handle, and checks every sum and path of the runs that it names. */
+    /** Decodes a client's handle, and checks every sum and path of the runs that it names, and that they fit the table. */
     public static Change accept(Storage storage, TableState state, byte[] handle) {
         try {
             Change change = Change.fromBytes(handle);
@@ -46,7 +47,14 @@ public final class Handles {
                 }
                 storage.runs().open(run).verify();
             }
-            readPaths(storage, runs, "The handle", entry -> PathRules.check(entry.pathBytes(), entry.pathLength()));
+            RunFit fit = new RunFit(state.definition());
+            change.adds().forEach(run -> fit.checkStreams(storage.runs().open(run)));
+            readPaths(storage, runs, "The handle", (entry, run) -> {
+                PathRules.check(entry.pathBytes(), entry.pathLength());
+                if (run < change.adds().size()) {
+                    fit.checkEntry(entry);
+                }
+            });
             return new Change(
                     renamed(storage, change.adds()),
                     renamed(storage, change.removes()),
@@ -63,7 +71,7 @@ public final class Handles {
 
     /** Refuses them as a bad request if two of the runs hold one path. */
     public static void requireDistinctPaths(Storage storage, List<RunRef> runs, String what) {
-        readPaths(storage, runs, what, entry -> {});
+        readPaths(storage, runs, what, (entry, run) -> {});
     }
 
     /**
@@ -85,7 +93,7 @@ public final class Handles {
                 .toList();
     }
 
-    private static void readPaths(Storage storage, List<RunRef> runs, String what, Consumer<EntryCursor> check) {
+    private static void readPaths(Storage storage, List<RunRef> runs, String what, ObjIntConsumer<EntryCursor> check) {
         long bytes = PathSet.readAheadBytes(storage, runs.size());
         try (Reservation unused =
                 storage.resources().memory().reserve(MemoryBudget.Use.COMMIT, "checking paths", bytes)) {
@@ -95,7 +103,7 @@ public final class Handles {
                     throw LedgerlineException.badRequest(
                             what + " names the path " + paths.cursor().path() + " twice. Nothing was written.");
                 }
-                check.accept(paths.cursor());
+                check.accept(paths.cursor(), paths.source());
             }
         }
     }

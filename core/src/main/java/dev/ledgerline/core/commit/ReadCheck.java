@@ -64,6 +64,14 @@ public final class ReadCheck {
         return check;
     }
 
+    /** The most that a check of {@code files} holds: a bit for each row, and as much again while it follows the log. */
+    static long mostBytes(Snapshot files) {
+        return 2
+                * files.runs().stream()
+                        .mapToLong(run -> run.ref().rows() / Byte.SIZE)
+                        .sum();
+    }
+
     /** Counts the files at the read version that have one of {@code paths} as planned too. Comes before any advance. */
     ReadCheck andPaths(TableState head, PathSet paths) {
         Snapshot files = table.at(head, readVersion).files();
@@ -153,7 +161,8 @@ public final class ReadCheck {
                 : planned.stream().filter(files -> !intact.contains(files)).toList();
         List<RoaringBitmap> ended = atRisk.isEmpty() ? List.of() : endedAmong(atRisk, change);
         boolean endsPlanned = ended.stream().anyMatch(rows -> !rows.isEmpty());
-        if (change.dataChange()) {
+        // A commit that ends no file has rearranged nothing, whatever it says.
+        if (change.dataChange() || commit.killed().isEmpty()) {
             if (endsPlanned) {
                 return "Version " + commit.version() + " removed or replaced a planned file";
             }

@@ -35,6 +35,7 @@ final class Restore implements Proposal {
     private final CommitRequest request;
     private final long restored;
     private final KeySearch key;
+    private final LastingRefusal refusal;
 
     private @Nullable Undo undo;
     /** Held back until the key has been looked for in the newest state, since this may be a repeat. */
@@ -54,12 +55,14 @@ final class Restore implements Proposal {
         this.request = request;
         this.restored = restored;
         this.key = new KeySearch(table.storage(), request.key());
+        this.refusal = new LastingRefusal(table.storage(), request);
     }
 
     /** Returns the version that the request has, now or from before. */
     long run() {
         try {
             table.sequencer().submit(this);
+            refusal.passOn();
             return version;
         } finally {
             gate.open(this);
@@ -116,6 +119,7 @@ final class Restore implements Proposal {
         return expired != null
                 || !request.isFor(state)
                 || key.findIn(state.layout()) != null
+                || refusal.findIn(state) != null
                 || restored < state.oldestVersion()
                 || restored > state.version();
     }
@@ -132,12 +136,18 @@ final class Restore implements Proposal {
 
     @Override
     public List<Entry> decide(TableState draft) {
+        refusal.forget();
         table.requireSame(draft, request.tableId());
         Receipt earlier = key.findIn(draft.layout());
         if (earlier != null) {
             version = request.resultFrom(earlier).version();
             return List.of();
         }
+        long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
+        return refusal.decide(draft, timeMillis, () -> List.of(commitAfter(draft, timeMillis)));
+    }
+
+    private Entry.Commit commitAfter(TableState draft, long timeMillis) {
         // This also keeps it from adding a claimed path, since a claim ends every version that lists one.
         Versions.requireReplayable(draft, restored);
         if (expired != null) {
@@ -146,16 +156,16 @@ final class Restore implements Proposal {
         request.requireNext(draft);
         if (undo == null || undo.version() != draft.version()) {
             throw LedgerlineException.conflict(
-                    "Other commits kept overtaking the restore. Nothing was written. Try again, or pause the writers.",
+                    "Other commits kept overtaking the restore. Nothing was written. Try again with a new key, or pause the writers.",
                     draft.version());
         }
         Change change =
                 new Change(undo.adds(), undo.removes(), true, request.change().digest());
         change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
         version = draft.version() + 1;
-        return List.of(new Entry.Commit(
+        return new Entry.Commit(
                 version,
-                Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis()),
+                timeMillis,
                 request.operation(),
                 request.options().author(),
                 change,
@@ -165,6 +175,6 @@ final class Restore implements Proposal {
                 null,
                 null,
                 null,
-                epochs.equals(draft.epochs()) ? null : epochs));
+                epochs.equals(draft.epochs()) ? null : epochs);
     }
 }

@@ -7,6 +7,7 @@ import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.runtime.Cores;
@@ -90,7 +91,8 @@ final class Undo {
         copied.include(toAdd.rows());
         if (!toAdd.rows().isEmpty()) {
             List<MaskedRun> rows = target.openOnly(toAdd.rows(), storage);
-            append(adds, storage.merge(rows, head.slot(), Cores.Priority.BULK));
+            RunRef copy = RunMerger.mergeAsDataChanges(rows, storage.runs(), head.slot());
+            append(adds, storage.readBack(copy, Cores.Priority.BULK));
         }
         adds.forEach(piece -> toRemove.exclude(piece.paths.liveRowsIn(head.files())));
         reviseRemoves(toRemove, head);

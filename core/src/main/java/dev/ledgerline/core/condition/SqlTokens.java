@@ -1,11 +1,11 @@
 package dev.ledgerline.core.condition;
 
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_NULL;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.CLOSING_BRACKET;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.EOF;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_COMMA;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_IN;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_NOT;
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_NULL;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.OPENING_BRACKET;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_CHAR_LITERAL;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_DOUBLE;
@@ -136,11 +136,18 @@ final class SqlTokens {
             boolean isNumber = value.kind == S_LONG || value.kind == S_DOUBLE;
             boolean isNull = !negative && value.kind == K_NULL;
             boolean isText = !negative && value.kind == S_CHAR_LITERAL && value.image.startsWith("'");
-            if (!(isNumber || isText || isNull) || after(value).kind != K_COMMA || after(value.next).kind == CLOSING_BRACKET) {
+            if (!(isNumber || isText || isNull)
+                    || after(value).kind != K_COMMA
+                    || after(value.next).kind == CLOSING_BRACKET) {
                 return values;
             }
-            values.add(isNull ? new Literal(null) : new Literal(
-                    isText ? unquote(value.image) : Literals.number(negative ? "-" + value.image : value.image)));
+            values.add(
+                    isNull
+                            ? new Literal(null)
+                            : new Literal(
+                                    isText
+                                            ? unquote(value.image)
+                                            : Literals.number(negative ? "-" + value.image : value.image)));
             opening.next = value.next.next;
         }
     }

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.interval;
 
-import java.util.stream.Collectors;
 import dev.ledgerline.core.action.ValueCodec;
 import dev.ledgerline.core.condition.Facet;
 import dev.ledgerline.core.condition.Facet.Aspect;
@@ -11,6 +10,7 @@ import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StreamId;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;

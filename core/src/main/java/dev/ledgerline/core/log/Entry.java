@@ -89,8 +89,8 @@ public sealed interface Entry {
     record Epoch(String app, long number) {}
 
     /**
-     * A commit was left out for its epoch. Its key is kept, or a late copy of it could land once a restore has set the
-     * epoch back.
+     * A commit was left out, for its epoch or because it was refused. Its receipt is kept, or a late copy of it could
+     * land once a restore has ended the reason.
      */
     record EpochSkipped(Receipt receipt) implements Entry {}
 

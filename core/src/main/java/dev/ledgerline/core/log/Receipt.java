@@ -1,10 +1,20 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.api.CommitResult;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What is remembered of a commit, or of a merge's opening, in order to answer its repetition.
  *
  * @param key the hash of its idempotency key
- * @param digest of a commit's actions, with every bit flipped if it was skipped, or the slot in the merge's id
+ * @param digest of a commit's actions, with every bit flipped if it was skipped; or the status of its refusal; or the
+ *     slot in the merge's id
  * @param version the table's version after it
  */
-public record Receipt(String key, long digest, long version, long timeMillis) {}
+public record Receipt(String key, long digest, long version, long timeMillis) {
+    /** What a commit with this receipt's key is told, or null if its actions are others. */
+    public @Nullable CommitResult answerTo(long actionsDigest) {
+        boolean skipped = digest == ~actionsDigest;
+        return skipped || digest == actionsDigest ? new CommitResult(version, skipped) : null;
+    }
+}

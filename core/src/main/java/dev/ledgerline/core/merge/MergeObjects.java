@@ -63,9 +63,10 @@ public final class MergeObjects {
 
     /** The store decides between racing results: the first counts. */
     public void writeResult(int task, Change result) {
+        // The runs that were handed in are used up even if the task keeps a copy of them.
+        SingleUse.reserveForTask(storage, result, id, task);
         Change stored =
                 new Change(stored(result.adds()), stored(result.removes()), result.dataChange(), result.digest());
-        SingleUse.reserveForTask(storage, stored, id, task);
         try {
             Envelope.TASK_RESULT.create(storage.store(), id.objectName(RESULT + task), stored);
         } catch (LedgerlineException e) {

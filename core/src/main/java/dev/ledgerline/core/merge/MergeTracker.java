@@ -83,6 +83,7 @@ public final class MergeTracker {
     /** Returns the merge that the key has opened, now or before. */
     public RunId open(String tableId, Entry.MergeOpened merge) {
         OpeningSearch search = new OpeningSearch(table.storage(), merge.id());
+        long arrivedMillis = table.clock().latestMillis();
         AtomicReference<RunId> opened = new AtomicReference<>(merge.id());
         table.sequencer().submit(Proposal.of(search::findIn, draft -> {
             table.requireSame(draft, tableId);
@@ -99,7 +100,10 @@ public final class MergeTracker {
                 throw LedgerlineException.busy(
                         "The table has " + MAX_OPEN_MERGES + " open merges. Commit or abandon one.");
             }
-            return List.of(merge);
+            // Dated as commits are, so that no slow clock shortens the life of its key.
+            long timeMillis = Math.max(arrivedMillis, draft.timeMillis());
+            return List.of(new Entry.MergeOpened(
+                    merge.id(), merge.readVersion(), merge.tasks(), merge.forWorkers(), timeMillis));
         }));
         return Objects.requireNonNull(opened.get());
     }

@@ -1,11 +1,11 @@
 package dev.ledgerline.core.plan;
 
-import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.index.Section;
 import dev.ledgerline.core.interval.FacetStreams;
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
@@ -113,8 +113,7 @@ public final class Planner implements AutoCloseable {
         try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
             Splitter splitter = new Splitter(pruner, budget);
             long planned = splitter.survey(splitCount(liveFiles(files), filesPerSplit));
-            return new Splits(
-                    planned, splitter.cutAtMost(splitCount(planned, filesPerSplit)));
+            return new Splits(planned, splitter.cutAtMost(splitCount(planned, filesPerSplit)));
         }
     }
 

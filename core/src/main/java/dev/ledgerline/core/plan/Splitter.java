@@ -1,6 +1,5 @@
 package dev.ledgerline.core.plan;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.core.action.PathRules;
@@ -11,6 +10,7 @@ import dev.ledgerline.core.run.EntryCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

@@ -13,6 +13,7 @@ final class MergePass {
     private final List<MaskedRun> newestFirst;
     private final RunOutput output;
     private final Duplicates policy;
+    private final int addedFlags;
     private final int partRows;
     private final Runnable pause;
 
@@ -28,12 +29,14 @@ final class MergePass {
             List<MaskedRun> newestFirst,
             RunOutput output,
             Duplicates policy,
+            int addedFlags,
             MergeSizing sizing,
             Lock turn,
             Runnable pause) {
         this.newestFirst = newestFirst;
         this.output = output;
         this.policy = policy;
+        this.addedFlags = addedFlags;
         this.partRows = sizing.partRows();
         this.turn = turn;
         this.pause = pause;
@@ -89,7 +92,7 @@ final class MergePass {
             entries.endRow(
                     entry.size(),
                     entry.modificationTime(),
-                    entry.flags(),
+                    entry.flags() | addedFlags,
                     entry.partitionDictionary(),
                     entry.partitionId());
             hasMore = advanceToNextPath();

@@ -16,14 +16,17 @@ public final class RunMerger {
     private final Resources resources;
     private final long bornSlot;
     private final Duplicates policy;
+    private final int addedFlags;
     private final Use use;
     private final Priority priority;
     private final long shareBytes;
 
-    private RunMerger(Resources resources, long bornSlot, Duplicates policy, Use use, Priority priority) {
+    private RunMerger(
+            Resources resources, long bornSlot, Duplicates policy, int addedFlags, Use use, Priority priority) {
         this.resources = resources;
         this.bornSlot = bornSlot;
         this.policy = policy;
+        this.addedFlags = addedFlags;
         this.use = use;
         this.priority = priority;
         this.shareBytes = resources.memory().shareBytes(use);
@@ -45,16 +48,32 @@ public final class RunMerger {
             Duplicates policy,
             Use use,
             Priority priority) {
-        RunMerger merger = new RunMerger(target.resources(), bornSlot, policy, use, priority);
+        return new RunMerger(target.resources(), bornSlot, policy, 0, use, priority)
+                .merge(oldestFirst, target, inlineLimitBytes);
+    }
+
+    /** Like {@link #merge}, for adds that bring rows back: each changes data, whatever it did at first. */
+    public static @Nullable RunRef mergeAsDataChanges(List<MaskedRun> oldestFirst, Runs target, long bornSlot) {
+        return new RunMerger(
+                        target.resources(),
+                        bornSlot,
+                        Duplicates.NEWEST_WINS,
+                        RowBatch.DATA_CHANGE,
+                        Use.MAINTENANCE,
+                        Priority.BULK)
+                .merge(oldestFirst, target, 0);
+    }
+
+    private @Nullable RunRef merge(List<MaskedRun> oldestFirst, Runs target, int inlineLimitBytes) {
         List<MaskedRun> inputs = new ArrayList<>(oldestFirst);
         inputs.removeIf(input -> input.liveRows() == 0);
         Collections.reverse(inputs);
-        if (merger.excessBytes(inputs) <= 0) {
-            return merger.pass(inputs, target, inlineLimitBytes);
+        if (excessBytes(inputs) <= 0) {
+            return pass(inputs, target, inlineLimitBytes);
         }
         try (Spill spill = target.resources().disk().newSpill()) {
             Runs spilled = new Runs(spill, target.resources());
-            return merger.pass(merger.reduce(inputs, spilled), target, inlineLimitBytes);
+            return pass(reduce(inputs, spilled), target, inlineLimitBytes);
         }
     }
 
@@ -106,7 +125,13 @@ public final class RunMerger {
                 RunOutput output = new RunOutput(target, bornSlot, inlineLimitBytes)) {
             Runnable pause = isBackground ? cores::yieldToUrgent : () -> {};
             MergePass pass = new MergePass(
-                    newestFirst, output, policy, sizing, resources.platform().newLock(), pause);
+                    newestFirst,
+                    output,
+                    policy,
+                    addedFlags,
+                    sizing,
+                    resources.platform().newLock(),
+                    pause);
             // Workers run for long and wait for the store, so they stay off the pool that serves plans.
             cores.forEachBlocking(sizing.workers(), worker -> pass.work());
             return output.finish();

@@ -26,7 +26,7 @@ public record StreamId(Role role, int column, Kind kind) {
         NULL_COUNT,
         SUSPECT;
 
-        boolean isOfLeaf() {
+        public boolean isOfLeaf() {
             return this == MIN || this == MAX || this == NULL_COUNT;
         }
     }

@@ -80,10 +80,15 @@ public record Storage(Store store, Runs runs, Resources resources) {
     public @Nullable RunRef merge(List<MaskedRun> oldestFirst, long bornSlot, Cores.Priority priority) {
         RunRef merged = RunMerger.merge(
                 oldestFirst, runs, bornSlot, 0, Duplicates.NEWEST_WINS, MemoryBudget.Use.MAINTENANCE, priority);
-        if (merged != null) {
-            verify(runs.open(merged), priority);
+        return readBack(merged, priority);
+    }
+
+    /** Returns a run that has just been written, once the store is seen to hold it. */
+    public @Nullable RunRef readBack(@Nullable RunRef written, Cores.Priority priority) {
+        if (written != null) {
+            verify(runs.open(written), priority);
         }
-        return merged;
+        return written;
     }
 
     private void verify(Run run, Cores.Priority priority) {

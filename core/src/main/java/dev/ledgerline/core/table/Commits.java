@@ -5,10 +5,11 @@ import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.CommitRequest;
-import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.IndexAhead;
@@ -41,6 +42,7 @@ final class Commits {
     private final Planner planner;
     private final Router router;
     private final EarlyLookup earlyLookup;
+    private final Repeats repeats;
 
     Commits(TableLog table, Planner planner, EarlyLookup earlyLookup, Router router) {
         this.table = table;
@@ -49,10 +51,32 @@ final class Commits {
         this.planner = planner;
         this.router = router;
         this.earlyLookup = earlyLookup;
+        this.repeats = new Repeats(table);
     }
 
-    ChangeBuilder newChange(TableState state) {
-        return new ChangeBuilder(state.definition(), storage.runs(), state.slot(), storage.resources());
+    ChangeBuilder newChange(TableState head, CommitOptions options) {
+        return newChange(head, repeats.definitionFor(head, options));
+    }
+
+    private ChangeBuilder newChange(TableState state, TableDefinition definition) {
+        return new ChangeBuilder(definition, storage.runs(), state.slot(), storage.resources());
+    }
+
+    /** A repeat needs only the digest in the handle, and cleanup may have deleted its runs. */
+    CommitResult commitHandle(byte[] handle, CommitOptions options) {
+        Change change;
+        try {
+            change = Handles.accept(storage, table.current(), handle);
+        } catch (LedgerlineException e) {
+            TableState head = table.current();
+            Receipt earlier = repeats.find(head, options);
+            if (earlier == null) {
+                throw e;
+            }
+            return CommitRequest.of(head.id(), Change.fromBytes(handle), options, storage.platform())
+                    .resultFrom(earlier);
+        }
+        return commit(change, options);
     }
 
     CommitResult commit(Change change, CommitOptions options) {
@@ -66,11 +90,11 @@ final class Commits {
     Pending<CommitResult> commitLines(byte[] lines, int length, CommitOptions options) {
         TableState known = table.head().peek();
         if (!known.exists() || !pin.allows(known.id())) {
-            return Pending.done(commit(read(table.current(), lines, length), options));
+            return Pending.done(commitAt(table.current(), lines, length, options));
         }
         return Pending.begin(() -> {
-                    CommitRequest request =
-                            CommitRequest.of(known.id(), read(known, lines, length), options, storage.platform());
+                    CommitRequest request = CommitRequest.of(
+                            known.id(), read(known, known.definition(), lines, length), options, storage.platform());
                     return send(
                             known,
                             request.readByColumns(known.definition().schema().size()));
@@ -84,16 +108,21 @@ final class Commits {
                         throw e;
                     }
                     TableState newest = table.current();
-                    if (Objects.equals(newest.identity(), known.identity())) {
+                    if (Objects.equals(newest.identity(), known.identity())
+                            && repeats.definitionFor(newest, options).equals(known.definition())) {
                         throw e;
                     }
-                    return commit(read(newest, lines, length), options);
+                    return commitAt(newest, lines, length, options);
                 });
     }
 
-    private Change read(TableState state, byte[] lines, int length) {
+    private CommitResult commitAt(TableState head, byte[] lines, int length, CommitOptions options) {
+        return commit(read(head, repeats.definitionFor(head, options), lines, length), options);
+    }
+
+    private Change read(TableState state, TableDefinition definition, byte[] lines, int length) {
         Supplier<Change> parse = () -> {
-            try (ChangeBuilder builder = newChange(state)) {
+            try (ChangeBuilder builder = newChange(state, definition)) {
                 builder.feed(lines, 0, length);
                 return builder.finish();
             }
@@ -107,8 +136,22 @@ final class Commits {
         boolean isSmall = change.addCount() + change.removeCount() <= URGENT_ACTIONS;
         try (Cores.Urgent unused = isSmall ? storage.resources().cores().urgent() : null) {
             return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)))
-                    .map(answer -> new CommitResult(answer.number(), answer.skipped()));
+                    .map(answer -> new CommitResult(answer.number(), answer.skipped()))
+                    .recovering(LedgerlineException.class, e -> unlessRepeated(commit, e));
         }
+    }
+
+    /** The sequencer takes a repeat for other actions if it was read by more columns than the first copy. */
+    private CommitResult unlessRepeated(CommitRequest commit, LedgerlineException refusal) {
+        if (refusal.code() == ErrorCode.BAD_REQUEST && commit.options().idempotencyKey() != null) {
+            TableState head = table.current();
+            Receipt earlier = repeats.find(head, commit.options());
+            CommitResult result = earlier == null ? null : repeats.answerByFewerColumns(head, commit.change(), earlier);
+            if (result != null) {
+                return result;
+            }
+        }
+        throw refusal;
     }
 
     long adopt(Change change, CommitOptions options) {
@@ -128,7 +171,7 @@ final class Commits {
         CommitRequest request = CommitRequest.of(head.id(), Change.EMPTY, options, storage.platform())
                 .restoring(version);
         // A repeat gets its answer even if the version has expired since.
-        Receipt earlier = new KeySearch(storage, request.key()).findIn(head.layout());
+        Receipt earlier = repeats.find(head, options);
         if (earlier != null) {
             return request.resultFrom(earlier).version();
         }

@@ -25,6 +25,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
@@ -70,8 +71,7 @@ public final class Merges {
         }
         MergePlan plan = new MergeObjects(storage, id).writePlan(plan(state, request));
         int tasks = plan.tasks().size();
-        Entry.MergeOpened entry =
-                new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, table.nowMillis());
+        Entry.MergeOpened entry = new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, null);
         RunId opened = Objects.requireNonNull(
                 router.ask(new Request.OpenMerge(state.id(), entry)).job());
         return opened.equals(id)
@@ -100,10 +100,17 @@ public final class Merges {
             return info(open.get());
         }
         Long version = MergeTracker.versionOf(table, state, merge);
-        if (version == null || merge.bornSlot() < state.upkeep().cleanup().floorSlot()) {
+        if (version == null) {
             throw MergeTracker.notOpen(id);
         }
-        return info(merge, new MergeObjects(storage, merge).plan(), List.of(), version);
+        try {
+            return info(merge, new MergeObjects(storage, merge).plan(), List.of(), version);
+        } catch (CorruptException gone) {
+            if (merge.bornSlot() >= state.upkeep().cleanup().floorSlot()) {
+                throw gone;
+            }
+            return MergeInfo.committedLongAgo(id, version, merge.bornSlot());
+        }
     }
 
     /** The open merges, oldest first. Each is read only when it is taken, since together they may not fit in memory. */

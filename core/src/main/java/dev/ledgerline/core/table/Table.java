@@ -118,12 +118,22 @@ public final class Table {
     }
 
     public ChangeBuilder newChange() {
-        return commits.newChange(table.current());
+        return newChange(CommitOptions.NONE);
+    }
+
+    /** For a commit with these options. A repeat is read by the columns that its first copy was read by. */
+    public ChangeBuilder newChange(CommitOptions options) {
+        return commits.newChange(table.current(), options);
     }
 
     /** For an import, which reads actions by the columns that the table is about to have. */
     public ChangeBuilder newChange(ActionSchema schema) {
         return new ChangeBuilder(schema, storage.runs(), table.current().slot(), storage.resources());
+    }
+
+    /** Like {@link #accept} and {@link #commitForResult}, but knows a repeat whose runs are gone. */
+    public CommitResult commitHandle(byte[] handle, CommitOptions options) {
+        return commits.commitHandle(handle, options);
     }
 
     /** Checks the handle of runs that a client wrote to the store itself. */

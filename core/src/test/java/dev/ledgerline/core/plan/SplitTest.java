@@ -1,11 +1,11 @@
 package dev.ledgerline.core.plan;
 
-import dev.ledgerline.core.memory.MemoryBudget.Use;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.memory.MemoryBudget.Use;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,8 +65,9 @@ class SplitTest {
         fixture.add(IntStream.range(0, 30_000)
                 .mapToObj(file -> "{\"add\":{\"path\":\"" + (file == 0 ? "a" : folder + file) + "\",\"size\":1}}\n"));
 
-        List<KeyRange> ranges =
-                fixture.planner.splitEvery(fixture.files, fixture.where(null), 1).ranges();
+        List<KeyRange> ranges = fixture.planner
+                .splitEvery(fixture.files, fixture.where(null), 1)
+                .ranges();
 
         assertThat((long) ranges.size() * folder.length())
                 .isBetween(1L << 20, fixture.resources.memory().shareBytes(Use.PLAN) / 2);

@@ -9,6 +9,8 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.memory.Allowance;
+import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Store;
@@ -42,6 +44,32 @@ class CommitRulesTest {
         assertRefused(ErrorCode.CONFLICT, () -> send(new Edit(Map.of("c", 1L), Set.of("a", "b")), CommitOptions.NONE))
                 .hasMessageContaining("such as b");
         assertThat(fixture.table().describe(At.newest()).version()).isEqualTo(1);
+    }
+
+    @Test
+    void aCommitThatEndsNoFileChangesDataWhateverItSays() {
+        fixture.commit(Edit.add("a", 1));
+        fixture.commit(Edit.add("b", 1), false, CommitOptions.NONE);
+
+        assertRefused(
+                ErrorCode.CONFLICT,
+                () -> send(
+                        Edit.add("c", 1), CommitOptions.NONE.withReadVersion(1).withSerializable(true)));
+    }
+
+    @Test
+    void aCommitThatStatesAReadWaitsForTheMemoryOfItsCheckAndGivesItBack() {
+        fixture.commit(fixture.model.randomEdit(fixture.random, 100, 1000));
+        CommitOptions read = CommitOptions.NONE.withReadVersion(1);
+        Planner planner = fixture.ledger().planner();
+        try (Allowance.Share unused = planner.holdSelection(Long.MAX_VALUE)) {
+            assertRefused(ErrorCode.BUSY, () -> send(Edit.add("a", 1), read));
+            fixture.commit(Edit.add("b", 1));
+        }
+
+        fixture.commit(Edit.add("a", 1), true, read);
+        assertRefused(ErrorCode.CONFLICT, () -> send(Edit.add("c", 1), read));
+        planner.holdSelection(Long.MAX_VALUE).close();
     }
 
     @Test

@@ -1,11 +1,11 @@
 package dev.ledgerline.server.http;
 
-import org.eclipse.jetty.http.HttpVersion;
 import dev.ledgerline.server.admission.BufferBudget;
 import dev.ledgerline.server.admission.Evictable;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Connector;

@@ -149,7 +149,9 @@ public final class RequestBody {
                 return;
             }
             if (Content.Chunk.isFailure(chunk)
-                    || (chunk.isLast() && !chunk.hasRemaining() && !MeteredConnection.of(request).bodyIsWhole())) {
+                    || (chunk.isLast()
+                            && !chunk.hasRemaining()
+                            && !MeteredConnection.of(request).bodyIsWhole())) {
                 Throwable cause = chunk.getFailure();
                 chunk.release();
                 broken = true;

@@ -30,7 +30,11 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     List<Route> routes() {
         return List.of(
                 Route.of("commit", "POST /v1/tables/{table}/commits" + OPTIONS, Role.WRITE, this::commit),
-                Route.of("restore", "POST /v1/tables/{table}/restore?operation&author", Role.ADMIN, this::restore));
+                Route.of(
+                        "restore",
+                        "POST /v1/tables/{table}/restore?version&operation&author",
+                        Role.ADMIN,
+                        this::restore));
     }
 
     private void commit(Exchange exchange) {
@@ -38,8 +42,8 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         receiver.receive(
                 exchange,
                 lanes.commits(),
-                (table, handle) -> exchange.sendJson(200, table.commitForResult(table.accept(handle), options)),
-                Table::newChange,
+                (table, handle) -> exchange.sendJson(200, table.commitHandle(handle, options)),
+                table -> table.newChange(options),
                 (table, change) -> exchange.sendJson(200, table.commitForResult(change, options)),
                 (table, body) -> exchange.steps()
                         .await(

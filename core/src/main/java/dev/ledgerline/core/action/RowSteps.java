@@ -1,0 +1,41 @@
+package dev.ledgerline.core.action;
+
+import dev.ledgerline.core.run.BlockReader;
+import dev.ledgerline.core.run.Kind;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.Run;
+import java.util.function.Consumer;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Reads whole rows, about a megabyte at a time however wide they are. */
+public final class RowSteps {
+    private static final int VALUES_AT_ONCE = 1 << 17;
+    private static final int TEXT_BYTES_AT_ONCE = 1 << 20;
+
+    /** A path may be as long as this many numbers. */
+    private static final int FEWEST_VALUES_PER_ROW = 128;
+
+    private RowSteps() {}
+
+    /** Passes on the live rows of one part, in a batch that is then reused. */
+    public static void forEach(MaskedRun masked, int part, Consumer<RowBatch> step) {
+        Run run = masked.run();
+        int streams = Math.max(FEWEST_VALUES_PER_ROW, run.streams().size());
+        long texts = run.streams().stream()
+                .filter(stream -> stream.kind() == Kind.BYTES)
+                .count();
+        long mostTextBytes = Math.max(1, texts * RowSizes.LONGEST_BOUND_BYTES);
+        long rows = Math.max(1, Math.min(VALUES_AT_ONCE / streams, TEXT_BYTES_AT_ONCE / mostTextBytes));
+        long end = (long) run.partFirstRow(part) + run.partRows(part);
+        BlockReader reader = new BlockReader();
+        RowBatch batch = new RowBatch();
+        for (long from = run.partFirstRow(part); from < end; from += rows) {
+            RoaringBitmap live = RoaringBitmap.bitmapOfRange(from, Math.min(from + rows, end));
+            masked.dead().removeFrom(live);
+            batch.clear();
+            reader.readRows(run, live.toArray(), 0, live.getCardinality(), batch);
+            step.accept(batch);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.action.ActionDigest;
+import dev.ledgerline.core.action.RowSteps;
+import dev.ledgerline.core.commit.CommitRequest;
+import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.state.TableState;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognises a repeated commit that no longer reads as its first copy did. Statistics of unknown columns are skipped,
+ * so a column that was added in between can give the same text another digest, or make it invalid. Thread-safe.
+ */
+final class Repeats {
+    private final TableLog table;
+    private final Storage storage;
+
+    Repeats(TableLog table) {
+        this.table = table;
+        this.storage = table.storage();
+    }
+
+    /** The commit that had the client's key, if there is one. */
+    @Nullable
+    Receipt find(TableState head, CommitOptions options) {
+        return options.idempotencyKey() == null
+                ? null
+                : new KeySearch(storage, CommitRequest.keyOf(options, storage.platform())).findIn(head.layout());
+    }
+
+    /** The columns that actions with this key are to be read by: those of the first copy's version, or the newest. */
+    TableDefinition definitionFor(TableState head, CommitOptions options) {
+        Receipt earlier = find(head, options);
+        return earlier == null
+                ? head.definition()
+                : Objects.requireNonNullElse(definitionAt(head, earlier.version()), head.definition());
+    }
+
+    /** The answer if {@code change} is the earlier one but for statistics of columns that the table has gained. */
+    @Nullable
+    CommitResult answerByFewerColumns(TableState head, Change change, Receipt earlier) {
+        int leaves = head.definition().leaves().size();
+        TableDefinition oldest =
+                earlier.version() < head.oldestVersion() ? null : definitionAt(head, head.oldestVersion());
+        int fewest = oldest == null ? 1 : oldest.leaves().size();
+        if (fewest == leaves) {
+            return null;
+        }
+        long[] byLeaves = new long[leaves + 1];
+        for (MaskedRun run : storage.openWhole(change.adds())) {
+            for (int part = 0; part < run.run().partCount(); part++) {
+                RowSteps.forEach(run, part, rows -> ActionDigest.sumAddsByLeaves(rows, byLeaves));
+            }
+        }
+        for (int count = fewest; count < leaves; count++) {
+            CommitResult result = earlier.answerTo(change.digest() - byLeaves[leaves] + byLeaves[count]);
+            if (result != null) {
+                return result;
+            }
+        }
+        return null;
+    }
+
+    /** Null if that version is gone. */
+    private @Nullable TableDefinition definitionAt(TableState head, long version) {
+        try {
+            return version < head.oldestVersion() ? null : table.at(head, version, TableState::definition);
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.VERSION_EXPIRED) {
+                throw e;
+            }
+            return null;
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.MergeInfo;
+import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.core.cluster.PeerUnreachableException;
+import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.table.Model.Edit;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A key gives one outcome, whatever happens to the table between the copies of its request. */
+class OneOutcomeTest {
+    private static final CommitOptions KEYED = CommitOptions.NONE.withIdempotencyKey("key");
+    private static final MergeRequest MERGE = MergeRequest.of(null, 1);
+
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
+    private final Cluster.Node sequencer = cluster.start("sequencer");
+    private final Cluster.Node follower = cluster.start("follower");
+
+    @BeforeEach
+    void lead() {
+        sequencer.append(2);
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "2, false", "'\"heavy\"', true", "'\"heavy\"', false"})
+    void aRepeatIsKnownThoughAColumnOfItsStatisticsHasBeenAdded(String weight, boolean streamed) {
+        long version = send(sequencer, weighing("a", weight), streamed);
+        addWeight();
+
+        assertThat(send(sequencer, weighing("a", weight), streamed)).isEqualTo(version);
+        assertThat(send(follower, weighing("a", weight), streamed)).isEqualTo(version);
+        assertRefused(ErrorCode.BAD_REQUEST, () -> send(follower, weighing("b", weight), streamed));
+    }
+
+    @Test
+    void aRepeatIsKnownIfTheColumnWasAddedWhileTheFirstCopyWasRead() {
+        byte[] lines = weighing("a", "2");
+        Change first;
+        try (ChangeBuilder builder = sequencer.table().newChange(KEYED)) {
+            builder.feed(lines, 0, lines.length);
+            first = builder.finish();
+        }
+        addWeight();
+        long version = sequencer.table().commit(first, KEYED);
+
+        assertThat(send(follower, lines, true)).isEqualTo(version);
+        assertThat(send(follower, lines, false)).isEqualTo(version);
+    }
+
+    @Test
+    void aRepeatIsKnownAfterTheVersionThatLackedTheColumnHasExpired() {
+        long version = send(sequencer, weighing("a", "2"), false);
+        cluster.model.apply(Edit.add("a", 1));
+        addWeight();
+        cluster.model.set(cluster.model.newest());
+        sequencer.outliveRetention();
+
+        assertThat(send(follower, weighing("a", "2"), true)).isEqualTo(version);
+    }
+
+    @Test
+    void moreStatisticsOfAColumnThatTheTableAlwaysHadAreOtherActions() {
+        addWeight();
+        sequencer.table().commitLines(weighing("a", "2"), weighing("a", "2").length, KEYED);
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> send(follower, weighing("a", "3"), true));
+    }
+
+    @Test
+    void aHandleIsKnownAfterCleanupHasDeletedItsRuns() {
+        Change change = sequencer.stored(Edit.add("a", 1));
+        long version = sequencer.table().commitHandle(change.toBytes(), KEYED).version();
+        cluster.model.apply(Edit.add("a", 1));
+        sequencer.table().checkpoint(true);
+        sequencer.outliveRetention();
+        sequencer.outliveRetention();
+        assertRefused(ErrorCode.BAD_REQUEST, () -> follower.table().commitHandle(change.toBytes(), CommitOptions.NONE))
+                .hasMessageContaining("cannot be used");
+
+        assertThat(follower.table().commitHandle(change.toBytes(), KEYED).version())
+                .isEqualTo(version);
+    }
+
+    @Test
+    void aRefusedCommitNeverLandsThoughARestoreEndsTheConflict() {
+        Edit rewrite = new Edit(Map.of("rewritten", 1L), Set.of("file-1"));
+        sequencer.commit(Edit.remove("file-1"));
+        assertRefused(ErrorCode.CONFLICT, () -> sequencer.send(rewrite, KEYED));
+        sequencer.table().restore(2, CommitOptions.NONE);
+        sequencer.table().checkpoint(false);
+
+        assertRefused(ErrorCode.CONFLICT, () -> follower.send(rewrite, KEYED));
+        assertRefused(ErrorCode.CONFLICT, () -> cluster.start().send(rewrite, KEYED));
+        assertThat(sequencer.files(At.newest())).containsOnlyKeys("file-1", "file-2");
+    }
+
+    @Test
+    void aRefusalForTheVersionLastsAndLeavesTheKeyToAnAmendedRequest() {
+        assertRefused(ErrorCode.CONFLICT, () -> follower.send(Edit.add("a", 1), KEYED.withVersion(4)));
+        sequencer.append(1);
+
+        assertRefused(ErrorCode.CONFLICT, () -> follower.send(Edit.add("a", 1), KEYED.withVersion(4)));
+        assertThat(follower.send(Edit.add("a", 1), KEYED)).isEqualTo(4);
+    }
+
+    @Test
+    void aRefusedRestoreNeverLands() {
+        assertRefused(ErrorCode.CONFLICT, () -> follower.table().restore(1, KEYED.withVersion(4)));
+        sequencer.append(1);
+
+        assertRefused(ErrorCode.CONFLICT, () -> follower.table().restore(1, KEYED.withVersion(4)));
+    }
+
+    @Test
+    void aTakeoverThatFailsAfterALostReplyLeavesTheOutcomeUnknown() {
+        follower.link = delivery -> {
+            delivery.arrive();
+            follower.pauseAt(step -> true, () -> {
+                throw LedgerlineException.badRequest("The bucket refuses this.");
+            });
+            throw new PeerUnreachableException("The reply was lost.");
+        };
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> follower.send(Edit.add("a", 1), KEYED));
+        assertThat(sequencer.files(At.newest())).containsKey("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void aCommittedMergeNeverLooksAbandoned(int retentions) {
+        String id = sequencer.table().merges().open(MERGE, "key").id();
+        sequencer.handIn(id, 0, Edit.add("merged", 1));
+        long version = sequencer.table().merges().commit(id);
+        cluster.model.apply(Edit.add("merged", 1));
+        for (int i = 0; i < retentions; i++) {
+            sequencer.outliveRetention();
+        }
+
+        Merges later = cluster.start().table().merges();
+        assertThat(List.of(later.get(id), later.open(MERGE, "key"))).allSatisfy(merge -> assertThat(merge)
+                .returns(MergeInfo.COMMITTED, MergeInfo::state)
+                .returns(version, MergeInfo::version));
+    }
+
+    @Test
+    void aSlowClockDoesNotShortenTheLifeOfAnOpeningsKey() {
+        cluster.store.setClock(() -> cluster.clock.nanoTime() / 1_000_000);
+        sequencer.append(1);
+        sequencer.table().checkpoint(false);
+        cluster.clock.setWrongBy(Duration.ofDays(-2));
+        follower.link = delivery -> {
+            cluster.clock.setWrongBy(Duration.ZERO);
+            return delivery.arrive();
+        };
+        Merges merges = follower.table().merges();
+        merges.abandon(merges.open(MERGE, "key").id());
+        sequencer.table().checkpoint(false);
+        sequencer.ledger.compactDue(Compactor.Size.SMALL);
+
+        assertRefused(ErrorCode.NOT_FOUND, () -> merges.open(MERGE, "key"));
+    }
+
+    @Test
+    void aHandleOfSeveralRunsIsUsedUpByATask() {
+        String id = sequencer.table().merges().open(MERGE).id();
+        Change both = Change.concat(List.of(sequencer.stored(Edit.add("a", 1)), sequencer.stored(Edit.add("b", 1))));
+        sequencer.table().merges().prepareResult(id, 0, both.toBytes()).run();
+        sequencer.table().merges().commit(id);
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> sequencer.table().commitHandle(both.toBytes(), KEYED))
+                .hasMessageContaining("used before");
+    }
+
+    @Test
+    void aRestoreBringsRowsBackAsChangesOfData() {
+        Table table = sequencer.table();
+        long packed = TableFixture.commit(
+                table, new Edit(Map.of("packed", 1L), Set.of("file-1", "file-2")), false, CommitOptions.NONE);
+        sequencer.send(Edit.remove("packed"), CommitOptions.NONE);
+
+        EntryCursor add =
+                table.commitAt(table.restore(packed, KEYED)).adds().get(0).entries();
+
+        assertThat(add.advance()).isTrue();
+        assertThat(add.flags()).isEqualTo(RowBatch.DATA_CHANGE);
+    }
+
+    private void addWeight() {
+        sequencer.table().alter(new TableChange(List.of(Field.of("weight", DataType.Primitive.LONG)), null));
+    }
+
+    private static byte[] weighing(String path, String weight) {
+        return ("{\"add\":{\"path\":\"%s\",\"size\":1,\"stats\":{\"numRecords\":5,"
+                        + "\"minValues\":{\"id\":1,\"weight\":%s},\"maxValues\":{\"id\":1}}}}\n")
+                .formatted(path, weight)
+                .getBytes(UTF_8);
+    }
+
+    /** As a small body is committed, or a large one. */
+    private static long send(Cluster.Node node, byte[] lines, boolean streamed) {
+        if (!streamed) {
+            return node.table().commitLines(lines, lines.length, KEYED).version();
+        }
+        try (ChangeBuilder builder = node.table().newChange(KEYED)) {
+            builder.feed(lines, 0, lines.length);
+            return node.table().commit(builder.finish(), KEYED);
+        }
+    }
+}

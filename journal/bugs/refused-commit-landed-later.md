@@ -1,0 +1,23 @@
+# A commit landed after its repeat had got `conflict`
+
+Fixed. Listed as log/12. Breaks C4.
+
+**Found by** the independent test of the log.
+
+**How it showed.** A first copy waited at a paused coordinator. Its repeat conflicted, a restore ended the conflict, and
+the first copy then landed.
+
+**Cause.** A refusal left nothing in the log.
+
+**Fix.** A keyed commit or restore that the table's state refuses is logged, under a hash of its key, digest and
+conditions. Every copy gets the same refusal, and an amended request may still use the key. The entry is the one for
+skipped epochs, so the format is unchanged.
+
+**Test.** `OneOutcomeTest`, the three tests of refusals.
+
+**Cost.** A conflict now takes a place in a slot, and each keyed commit looks for two keys. A program that sends a
+refused request again unchanged needs a new key. A late copy is missed if its digest has changed too, because a column
+that its statistics name was added meanwhile.
+
+**Tried and failed.** Logging the refusal under the key itself would have broken writers that keep one key for a batch
+while they try the next version.
