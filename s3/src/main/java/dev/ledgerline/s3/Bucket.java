@@ -7,9 +7,11 @@ import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -157,6 +159,12 @@ final class Bucket {
     /** -1 if there is no such object. */
     long size(String key) {
         return head(key).map(HeadObjectResponse::contentLength).orElse(-1L);
+    }
+
+    OptionalLong storedMillis(String key) {
+        return head(key).map(HeadObjectResponse::lastModified).stream()
+                .mapToLong(Instant::toEpochMilli)
+                .findAny();
     }
 
     ListObjectsV2Response listPage(String prefix, int keys, Consumer<ListObjectsV2Request.Builder> details) {

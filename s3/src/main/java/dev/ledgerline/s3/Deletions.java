@@ -80,13 +80,33 @@ final class Deletions {
         }
     }
 
-    /** Lists from just before each key that no earlier page has reached. */
+    /** MinIO can end a listing early that starts in mid-folder, so a key that was not listed is asked for by itself. */
     private List<Version> versionsOf(List<String> keys) {
-        NavigableSet<String> wanted = new TreeSet<>(Names.ORDER);
-        wanted.addAll(keys);
-        String prefix = commonPrefix(wanted.first(), wanted.last());
+        NavigableSet<String> wanted = inOrder(keys);
+        List<Version> versions = list(wanted, commonPrefix(wanted.first(), wanted.last()), justBefore(wanted.first()));
+        versions.forEach(version -> wanted.remove(version.key));
+        for (String key : wanted) {
+            try {
+                versions.addAll(list(inOrder(List.of(key)), key, ""));
+            } catch (StoreException failure) {
+                if (!(failure.getCause() instanceof S3Exception refusal && Bucket.isImpossibleName(refusal))) {
+                    throw failure;
+                }
+            }
+        }
+        return versions;
+    }
+
+    private static NavigableSet<String> inOrder(List<String> keys) {
+        NavigableSet<String> sorted = new TreeSet<>(Names.ORDER);
+        sorted.addAll(keys);
+        return sorted;
+    }
+
+    /** Lists from just before each key that no earlier page has reached. */
+    private List<Version> list(NavigableSet<String> wanted, String prefix, String startAfter) {
         List<Version> versions = new ArrayList<>();
-        String afterKey = justBefore(wanted.first());
+        String afterKey = startAfter;
         String afterId = null;
         int pageSize = LISTED_PER_WANTED;
         while (true) {

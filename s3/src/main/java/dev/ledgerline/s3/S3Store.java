@@ -185,6 +185,13 @@ final class S3Store implements Store {
     }
 
     @Override
+    public OptionalLong storedMillis(String name) {
+        return Names.checked(name).getBytes(UTF_8).length > LONGEST_KEY_BYTES
+                ? OptionalLong.empty()
+                : bucket.storedMillis(name);
+    }
+
+    @Override
     public String location() {
         return bucket.location();
     }

@@ -81,6 +81,19 @@ class VersionedBucketTest {
     }
 
     @Test
+    void aKeyThatAListingLeavesOutIsDeletedAllTheSame() {
+        store.create("first");
+        store.delete(List.of("first"));
+        store.create("file");
+        relay.script(
+                FaultyRelay.answer(200, "<ListVersionsResult><IsTruncated>false</IsTruncated></ListVersionsResult>"));
+
+        store.delete(List.of("file"));
+
+        assertThat(versions()).isEmpty();
+    }
+
+    @Test
     void aBucketWhoseVersionsCannotBeDeletedIsRefusedWithTheRemedy() {
         store.create("file");
         relay.script(PASS, error(403, "AccessDenied"));

@@ -9,6 +9,7 @@ import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.vacuum.ClaimCopies;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -87,7 +88,10 @@ public final class Recovery {
     public boolean avoid(RunId id, CorruptException damage) {
         rebuilding.lock();
         try {
-            if (table.head().current().layout().named().noneMatch(id::equals)) {
+            TableState state = table.head().current();
+            if (new ClaimCopies(table.storage()).mend(damage, state)) {
+                return true;
+            } else if (state.layout().named().noneMatch(id::equals)) {
                 table.history().suspect(id);
                 return true;
             }

@@ -248,6 +248,8 @@ public final class Compactor {
         }
         List<DatedRun> expiredKeys = state.layout().keys().stream()
                 .filter(run -> run.hasExpired(state.definition().keyRetention(), nowMillis))
+                .filter(run ->
+                        !table.versions().cameLateWithin(state.definition().keyRetention(), state, run.newestVersion()))
                 .toList();
         if (!expiredKeys.isEmpty()) {
             jobs.add(new Job(

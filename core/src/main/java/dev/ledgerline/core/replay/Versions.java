@@ -9,6 +9,7 @@ import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.RetentionClock;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -26,12 +27,15 @@ public final class Versions {
     private final Log log;
     private final RetentionClock clock;
     private final LogStart start;
+    private final StoreDates dates;
+    private volatile @Nullable Landmark lastDated;
     private volatile @Nullable Landmark retained;
 
     /** No version of this table from {@code version} on was replaced before {@code timeMillis}. */
     private record Landmark(long createdSlot, long version, long timeMillis) {}
 
-    public Versions(Log log, Roots roots, RetentionClock clock) {
+    public Versions(Log log, Roots roots, StoreDates dates, RetentionClock clock) {
+        this.dates = dates;
         this.log = log;
         this.start = new LogStart(log, roots);
         this.clock = clock;
@@ -90,7 +94,8 @@ public final class Versions {
                 && known.timeMillis() >= cutoffMillis) {
             return false;
         }
-        long replacedMillis = slotOf(head, version + 1).timeMillis();
+        Slot next = slotOf(head, version + 1);
+        long replacedMillis = next.timeMillis() < cutoffMillis ? dates.of(next) : next.timeMillis();
         if (replacedMillis >= cutoffMillis) {
             retained = new Landmark(head.createdSlot(), version, replacedMillis);
         }
@@ -98,7 +103,40 @@ public final class Versions {
     }
 
     public long oldestRetained(TableState head) {
-        return Math.max(kept(head).oldestVersion(), newestAt(head, cutoffMillis(head) - 1));
+        long cutoffMillis = cutoffMillis(head);
+        long low = kept(head).oldestVersion();
+        long high = Math.max(low, newestAt(head, cutoffMillis - 1));
+        // Nearly always the store's date of that version agrees with its own.
+        for (long version = high; low < high; version = (low + high + 1) / 2) {
+            if (storedMillis(head, version) < cutoffMillis) {
+                low = version;
+            } else {
+                high = version - 1;
+            }
+        }
+        return low;
+    }
+
+    /** Whether the store's date of {@code version} is later than its own, and not yet {@code period} ago. */
+    public boolean cameLateWithin(Duration period, TableState head, long version) {
+        try {
+            return version >= Math.max(1, kept(head).oldestVersion())
+                    && storedMillis(head, version) >= clock.earliestMillis() - period.toMillis();
+        } catch (CorruptException lost) {
+            return false;
+        }
+    }
+
+    /** When the store got {@code version}, if that was later than the date of its slot. Else long ago. */
+    private long storedMillis(TableState head, long version) {
+        Landmark known = lastDated;
+        if (known == null || known.createdSlot() != head.createdSlot() || known.version() != version) {
+            Slot slot = slotOf(head, version);
+            long millis = dates.of(slot);
+            known = new Landmark(head.createdSlot(), version, millis > slot.timeMillis() ? millis : Long.MIN_VALUE);
+            lastDated = known;
+        }
+        return known.timeMillis();
     }
 
     /** The version that was newest at {@code time}. */

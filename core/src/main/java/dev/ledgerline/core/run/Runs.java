@@ -146,11 +146,9 @@ public final class Runs {
         }
     }
 
-    /** For verifying a stored run. A file that was deleted or replaced stays readable through an open descriptor. */
+    /** For verifying a stored run. Cached blocks and open descriptors would hide what has happened to it. */
     public Run reopen(RunRef ref) {
-        if (!store.isRemote()) {
-            ref.objectNames().forEach(store::distrust);
-        }
+        ref.objectNames().forEach(store instanceof BlockCache blocks ? blocks::forgetBlocks : store::distrust);
         return open(ref);
     }
 

@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.replay.Roots;
+import dev.ledgerline.core.replay.StoreDates;
 import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
@@ -38,7 +39,8 @@ public record TableLog(
         History history = new History(storage, log, roots);
         Leadership leadership = new Leadership();
         Head head = new Head(storage, log, history, leadership);
-        Versions versions = new Versions(log, roots, new RetentionClock(storage.store(), resources.platform()));
+        Versions versions = new Versions(
+                log, roots, new StoreDates(storage.store()), new RetentionClock(storage.store(), resources.platform()));
         return new TableLog(
                 name,
                 storage,

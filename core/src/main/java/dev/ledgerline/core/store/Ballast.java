@@ -42,6 +42,11 @@ public final class Ballast {
         return new Ballast(root, ".ledgerline-ballast-alter", SMALL_BYTES);
     }
 
+    /** Whether what room the store has is not that of a ballast which was given up in order to free it. */
+    public static boolean isRoomSpare(Store root) {
+        return root.size(forAlter(root).name) >= 0 && root.size(forFreeing(root).name) >= 0;
+    }
+
     /** Writes the object if there is room, unless it is in place and has {@code bytes}. */
     public void restore(long bytes) {
         try {

@@ -115,6 +115,11 @@ public final class BlockCache extends ForwardingStore {
         shared.fetchers.forEach(count, request);
     }
 
+    /** Drops an object's blocks, so that {@link #read} asks the store again. What is kept of it stays. */
+    public void forgetBlocks(String name) {
+        shared.objects.invalidate(prefix + name);
+    }
+
     /** Asks the store nothing. */
     public CachedObject object(String name) {
         return shared.objects.get(

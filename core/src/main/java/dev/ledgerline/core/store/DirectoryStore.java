@@ -141,19 +141,29 @@ final class DirectoryStore implements Store {
     @Override
     public boolean delete(List<String> names) {
         Set<Path> touched = new LinkedHashSet<>();
+        StoreException refusal = null;
         for (String name : names) {
             Path path = path(name);
             try {
                 deleteFile(path);
                 touched.add(Folders.parent(path));
             } catch (IOException failure) {
-                requireAbsent("delete", path, failure);
+                StoreException failed = StoreException.failed("delete", path.toString(), failure);
+                if (failed.isDenied()) {
+                    // The other files still go.
+                    refusal = failed;
+                } else {
+                    requireAbsent("delete", path, failure);
+                }
             }
             distrust(name);
         }
         for (Path folder : touched) {
             sync(folder);
             folders.removeIfEmpty(folder);
+        }
+        if (refusal != null) {
+            throw refusal;
         }
         return true;
     }
@@ -171,6 +181,18 @@ final class DirectoryStore implements Store {
     @Override
     public Store under(String folder) {
         return new DirectoryStore(folders, path(folder));
+    }
+
+    @Override
+    public OptionalLong storedMillis(String name) {
+        Path path = path(name);
+        try {
+            return OptionalLong.of(
+                    Files.getLastModifiedTime(path, NOFOLLOW_LINKS).toMillis());
+        } catch (IOException failure) {
+            requireAbsent("read", path, failure);
+            return OptionalLong.empty();
+        }
     }
 
     @Override

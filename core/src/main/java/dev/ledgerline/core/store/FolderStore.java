@@ -108,6 +108,11 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public OptionalLong storedMillis(String name) {
+        return parent.storedMillis(prefix + name);
+    }
+
+    @Override
     public String location() {
         return parent.location() + "/" + folder;
     }

@@ -80,6 +80,11 @@ abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public OptionalLong storedMillis(String name) {
+        return inner.storedMillis(name);
+    }
+
+    @Override
     public String location() {
         return inner.location();
     }

@@ -116,6 +116,11 @@ final class ScheduledStore extends ForwardingStore {
     }
 
     @Override
+    public OptionalLong storedMillis(String name) {
+        return hedged(name, Kind.READ, 0, () -> inner.storedMillis(name));
+    }
+
+    @Override
     public void putFile(String name, Path source) {
         // Commits wait for the runs of a checkpoint. The scheduler sends only small foreground files twice.
         AtomicInteger sent = new AtomicInteger();

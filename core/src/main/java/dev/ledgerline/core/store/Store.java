@@ -106,6 +106,11 @@ public interface Store {
         return OptionalLong.empty();
     }
 
+    /** When an object was stored, by that clock. Empty if it is absent, or if the store does not tell. */
+    default OptionalLong storedMillis(String name) {
+        return OptionalLong.empty();
+    }
+
     /** The same store, with names relative to {@code folder}. Does no I/O. */
     default Store under(String folder) {
         return new FolderStore(this, Names.checked(folder));

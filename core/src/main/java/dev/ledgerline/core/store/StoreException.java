@@ -50,6 +50,11 @@ public final class StoreException extends LedgerlineException {
 
     /** Whether the store has no room left, or no quota. */
     boolean isFull() {
-        return FULL.matcher(detail()).find();
+        return tellsOfFullStore(this);
+    }
+
+    /** The same for a failure that quotes the store's. */
+    public static boolean tellsOfFullStore(LedgerlineException failure) {
+        return FULL.matcher(failure.detail()).find();
     }
 }

@@ -16,6 +16,7 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,6 +45,9 @@ final class TableMaintenance {
     private final SequencerWatch watch;
     private final Map<String, Long> notBeforeNanos = new ConcurrentHashMap<>();
     private final AtomicLong failedRounds = new AtomicLong();
+
+    /** Where the log stood when a takeover last found the store full. */
+    private volatile long fullAtSlot = Long.MIN_VALUE;
 
     TableMaintenance(
             Store root,
@@ -101,11 +105,24 @@ final class TableMaintenance {
     }
 
     void watch() {
-        round("takeover", () -> Ballast.forTakeover(root).releasingOnFailure(() -> {
-            watch.look();
-            table.takeover().renewIfUnmarked();
-            return true;
-        }));
+        round("takeover", () -> {
+            // The fences of many tables would use up the room that an operator has just made for one.
+            if (table.head().peek().slot() == fullAtSlot && !Ballast.isRoomSpare(root)) {
+                rest("takeover", REST_AFTER_FAILURE);
+                return false;
+            }
+            try {
+                watch.look();
+                table.takeover().renewIfUnmarked();
+                return true;
+            } catch (LedgerlineException e) {
+                if (StoreException.tellsOfFullStore(e)) {
+                    fullAtSlot = table.head().peek().slot();
+                }
+                Ballast.forTakeover(root).releaseAfter(e);
+                throw e;
+            }
+        });
     }
 
     void clean() {

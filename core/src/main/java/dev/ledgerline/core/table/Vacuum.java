@@ -23,6 +23,7 @@ import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.vacuum.ClaimCopies;
 import dev.ledgerline.core.vacuum.DeadFiles;
 import dev.ledgerline.core.vacuum.LinkedFolders;
 import java.util.ArrayList;
@@ -123,7 +124,10 @@ public final class Vacuum {
                                 || router.send(new Request.ShareClaim(left.ref().id())) != Request.NOTHING)) {
                     // Whoever made the claim, only what the table does not know goes.
                     try (DeadFiles deadFiles = new DeadFiles(storage)) {
-                        finish(left.ref(), deadFiles.unknownAmong(List.of(left.ref()), state));
+                        finish(
+                                left.ref(),
+                                deadFiles.unknownAmong(List.of(left.ref()), state),
+                                new ClaimedFiles(storage, dataFiles, state, List.of()));
                     }
                 }
             }
@@ -136,6 +140,9 @@ public final class Vacuum {
                 flush(orphans);
                 requireNoRefusalSince(refusedBefore);
             });
+            if (!dryRun) {
+                new ClaimCopies(storage).keep(table.current());
+            }
             requireNoRefusalSince(0);
             return new VacuumReport(files, dryRun);
         }
@@ -166,15 +173,16 @@ public final class Vacuum {
                         consumed,
                         state.files(),
                         left.stream().filter(run -> !consumed.contains(run)).toList());
+                ClaimedFiles removed = new ClaimedFiles(storage, dataFiles, state, consumed);
                 if (dryRun) {
-                    delete(dead);
+                    delete(dead, removed);
                 } else {
                     RunRef claim = dead.liveRows() == 0
                             ? null
                             : storage.merge(List.of(dead), state.slot(), Cores.Priority.BULK);
                     router.send(new Request.MakeClaim(DatedRun.ids(consumed), claim));
                     if (claim != null) {
-                        finish(claim, dead);
+                        finish(claim, dead, removed);
                     }
                 }
             }
@@ -188,15 +196,18 @@ public final class Vacuum {
                     .mapToLong(Entry.MergeOpened::readVersion)
                     .min()
                     .orElse(Long.MAX_VALUE);
-            return records.stream()
-                    .filter(run -> run.hasExpired(state.definition().retention(), startMillis)
-                            && run.newestVersion() <= readByMerges)
+            List<DatedRun> byDate = records.stream()
+                    .filter(run -> run.hasExpired(state.definition().retention(), startMillis))
                     .toList();
+            long needed = byDate.isEmpty()
+                    ? 0
+                    : Math.min(readByMerges, table.versions().oldestRetained(state));
+            return byDate.stream().filter(run -> run.newestVersion() <= needed).toList();
         }
 
-        private void finish(RunRef claim, MaskedRun dead) {
+        private void finish(RunRef claim, MaskedRun dead, ClaimedFiles removed) {
             long refusedBefore = refusedBatches.get();
-            RoaringBitmap unsettled = delete(dead);
+            RoaringBitmap unsettled = delete(dead, removed);
             if (refusedBatches.get() > refusedBefore) {
                 // The next vacuum shares the claim, which then lasts.
                 return;
@@ -218,7 +229,7 @@ public final class Vacuum {
         }
 
         /** Returns the rows of those for which an attempt went unanswered. */
-        private RoaringBitmap delete(MaskedRun paths) {
+        private RoaringBitmap delete(MaskedRun paths, ClaimedFiles removed) {
             RoaringBitmap unsettled = new RoaringBitmap();
             KeyMerge entries = new KeyMerge(List.of(paths), 1 << 16);
             List<String> batch = new ArrayList<>();
@@ -232,7 +243,7 @@ public final class Vacuum {
                         batch.add(entries.cursor().path());
                     }
                 }
-                Set<String> inDoubt = flush(batch);
+                Set<String> inDoubt = flush(removed.among(LinkedFolders.leaveOut(batch, dataFiles)));
                 for (int i = 0; i < batch.size(); i++) {
                     if (inDoubt.contains(batch.get(i))) {
                         unsettled.add(rows[i]);
@@ -243,8 +254,7 @@ public final class Vacuum {
         }
 
         /** Returns the paths for which an attempt went unanswered. */
-        private Set<String> flush(List<String> dead) {
-            List<String> paths = LinkedFolders.leaveOut(dead, dataFiles);
+        private Set<String> flush(List<String> paths) {
             Set<String> refused = ConcurrentHashMap.newKeySet();
             Set<String> unsettled = dryRun
                     ? Set.of()

@@ -3,8 +3,10 @@ package dev.ledgerline.core.store;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -35,6 +37,7 @@ public final class FaultyStore implements Store {
         final MemoryStore objects;
         final Set<String> unsynced = new HashSet<>();
         final List<Runnable> lateWrites = new ArrayList<>();
+        final Map<String, OptionalLong> dates = new HashMap<>();
         volatile int powerCuts;
         volatile Supplier<OptionalLong> clock = OptionalLong::empty;
 
@@ -290,6 +293,23 @@ public final class FaultyStore implements Store {
         return disk.clock.get();
     }
 
+    /** Only what was created here, while the store had a clock, has a date. */
+    @Override
+    public OptionalLong storedMillis(String name) {
+        synchronized (disk) {
+            return disk.objects.size(name) < 0
+                    ? OptionalLong.empty()
+                    : disk.dates.getOrDefault(name, OptionalLong.empty());
+        }
+    }
+
+    /** Dates every object anew, as copying the store does. */
+    public void touchAll() {
+        synchronized (disk) {
+            disk.objects.names().forEach(name -> disk.dates.put(name, disk.clock.get()));
+        }
+    }
+
     /** From now on it says that it is remote, so that readers ask for more at once. */
     public void moveFarAway() {
         remote = true;
@@ -307,6 +327,7 @@ public final class FaultyStore implements Store {
 
     private boolean markUnsynced(String name) {
         disk.unsynced.add(name);
+        disk.dates.put(name, disk.clock.get());
         return true;
     }
 

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -46,6 +47,16 @@ public abstract class StoreContract {
     @AfterEach
     protected void close() {
         resources.close();
+    }
+
+    @Test
+    void anObjectIsDatedByTheStoresClockIfThereIsOne() {
+        OptionalLong before = store.clockMillis("");
+        store.create("dated");
+
+        assertThat(store.storedMillis("absent")).isEmpty();
+        before.ifPresent(millis -> assertThat(store.storedMillis("dated").orElseThrow())
+                .isBetween(millis - 2000, store.clockMillis("").orElseThrow() + 2000));
     }
 
     @Test

@@ -8,15 +8,48 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.TestResources;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FullStoreTest {
+    @Test
+    void takeoversThatNobodyAskedForLeaveTheRoomThatAlterHasMade() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            cluster.start("a").append(1);
+            Cluster.Node restarted = cluster.start("a");
+            Ballast.forFreeing(restarted.store).restore(0);
+            Ballast.forAlter(restarted.store).restore(0);
+            restarted.version();
+            Runnable watch = () -> {
+                cluster.clock.advance(Duration.ofSeconds(6));
+                restarted.table().maintenance().watch();
+            };
+            restarted.store.onEveryStep(step -> {
+                if (step.kind() == StoreStep.Kind.CREATE) {
+                    throw new StoreException("No space left on device");
+                }
+            });
+            watch.run();
+            Ballast.forAlter(restarted.store).releaseAfter(new StoreException("No space left on device"));
+            restarted.store.heal();
+            List<String> slots = cluster.objects("log/");
+
+            watch.run();
+            assertThat(cluster.objects("log/")).isEqualTo(slots);
+
+            Ballast.forAlter(restarted.store).restore(0);
+            watch.run();
+            assertThat(cluster.objects("log/")).hasSizeGreaterThan(slots.size());
+        }
+    }
+
     @Test
     void aNewProcessReadsAFullStoreAndVacuumsIt() {
         try (TableFixture fixture = new TableFixture(1, TableFixture.DEFINITION.withRetention(Duration.ofMinutes(1)));

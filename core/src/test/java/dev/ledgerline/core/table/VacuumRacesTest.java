@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A path that was removed, and comes back at each moment of a vacuum. */
 class VacuumRacesTest {
@@ -96,6 +98,26 @@ class VacuumRacesTest {
         cluster.clock.advance(WriteNotes.PATIENCE.plusMinutes(1));
 
         assertThat(deletedBy(vacuum)).containsExactly("file-1", "file-2", "orphan");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDamagedOrLostClaimIsPutBackFromItsCopy(boolean isLost) {
+        Store folder = cluster.store.objects().under(TableFixture.NAME);
+        new WriteNotes(folder, cluster.clock).write(writer.table().id(), List.of("orphan"));
+        cluster.clock.advance(WriteNotes.PATIENCE.plusMinutes(1));
+        deletedBy(vacuum);
+        RunRef claim = vacuum.table().log().current().layout().claims().get(0).ref();
+        String name = "t/_ledgerline/" + claim.objectNames().get(0);
+        if (isLost) {
+            cluster.store.objects().delete(List.of(name));
+        } else {
+            cluster.store.objects().truncate(name, 5);
+        }
+
+        Cluster.Node restarted = cluster.start();
+        restarted.commit(Edit.add("new", 1));
+        assertRefused(ErrorCode.CONFLICT, () -> restarted.send(Edit.add("orphan", 1), CommitOptions.NONE));
     }
 
     @Test

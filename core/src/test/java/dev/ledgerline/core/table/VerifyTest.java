@@ -30,6 +30,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifyTest {
     /** More than a replay could hold without folding. */
@@ -122,10 +124,11 @@ class VerifyTest {
         }
     }
 
-    @Test
-    void eachOnlyCopyIsNamedWhateverTheProcessHasCached() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eachOnlyCopyIsNamedWhateverTheProcessHasCached(boolean isFarAway) {
         try (Cluster cluster = new Cluster(TableFixture.DEFINITION)) {
-            Cluster.Node node = cluster.start();
+            Cluster.Node node = isFarAway ? cluster.startFarAway("") : cluster.start();
             node.append(3);
             node.table().commit(node.stored(Model.Edit.add("large", 1)), CommitOptions.NONE);
             node.table().commit(node.stored(Model.Edit.remove("large")), CommitOptions.NONE);

@@ -1,0 +1,23 @@
+package dev.ledgerline.core.replay;
+
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.store.Store;
+
+/** When things reached the store, by its own dates. A commit's date is earlier if its writer stood still. Thread-safe. */
+public record StoreDates(Store logFolder) {
+    /** S3 tells whole seconds. */
+    public static final long RESOLUTION_MILLIS = 1000;
+
+    /** The later of a slot's own date and the store's. */
+    long of(Slot slot) {
+        long storedMillis = logFolder.storedMillis(Log.nameOf(slot.number())).orElse(Long.MIN_VALUE);
+        boolean isLate = storedMillis > slot.timeMillis() + RESOLUTION_MILLIS && reachBackTo(slot.timeMillis());
+        return isLate ? storedMillis : slot.timeMillis();
+    }
+
+    /** False if the table has been copied since, which dates every object anew. The log's first slot is never deleted. */
+    public boolean reachBackTo(long timeMillis) {
+        return logFolder.storedMillis(Log.nameOf(0)).orElse(Long.MAX_VALUE) <= timeMillis + RESOLUTION_MILLIS;
+    }
+}

@@ -1,0 +1,123 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.table.Model.Edit;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the dates that a store gives its objects protect, and what they cannot. */
+class StoreDatesTest {
+    private static final Duration LONGER = Cluster.RETENTION.plusMinutes(1);
+
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION.withKeyRetention(Cluster.RETENTION));
+    private final Cluster.Node node = cluster.start();
+
+    @BeforeEach
+    void giveTheStoreAClock() {
+        cluster.store.setClock(() -> cluster.clock.nanoTime() / 1_000_000);
+        cluster.store.touchAll();
+        node.append(1);
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private long vacuum() {
+        return node.table().vacuum().run(false, path -> {}).files();
+    }
+
+    private void storeAgain(String path) {
+        cluster.store.delete(List.of("t/" + path));
+        cluster.store.create("t/" + path);
+    }
+
+    @Test
+    void aCommitThatStoodStillAfterItWasDatedEndsNothingEarly() {
+        CommitOptions keyed = CommitOptions.NONE.withIdempotencyKey("once");
+        node.pauseAt(Kind.CREATE.of("log/"), () -> cluster.clock.advance(LONGER));
+        long removal = node.send(Edit.remove("file-1"), keyed);
+        node.table().checkpoint(false);
+        node.ledger.compactDue(Compactor.Size.SMALL);
+
+        assertThat(vacuum()).isZero();
+        assertThat(node.files(At.version(1))).containsOnlyKeys("file-1");
+        assertThat(node.send(Edit.remove("file-1"), keyed)).isEqualTo(removal);
+
+        cluster.clock.advance(LONGER);
+        assertRefused(ErrorCode.VERSION_EXPIRED, () -> node.files(At.version(1)));
+        assertThat(vacuum()).isOne();
+    }
+
+    @Test
+    void copyingAStoreRevivesNoVersionAndSparesNoDeadFile() {
+        node.commit(Edit.remove("file-1"));
+        cluster.clock.advance(LONGER);
+        cluster.store.create("t/other");
+        cluster.store.touchAll();
+
+        assertRefused(ErrorCode.VERSION_EXPIRED, () -> node.files(At.version(1)));
+        assertThat(vacuum()).isOne();
+    }
+
+    @Test
+    void aNewFileUnderADeadFilesNameIsLeftForItsCommit() {
+        node.commit(Edit.remove("file-1"));
+        cluster.clock.advance(LONGER);
+        storeAgain("file-1");
+
+        assertThat(vacuum()).isZero();
+
+        node.send(Edit.add("file-1", 1), CommitOptions.NONE);
+        assertThat(cluster.hasDataFile("file-1")).isTrue();
+    }
+
+    @Test
+    void anImportedFileIsNotReportedAsDeleted() {
+        Table imported = node.ledger.create("imported", Cluster.DEFINITION.withRoot("/delta"));
+        String add = "{\"add\":{\"path\":\"part-0\",\"size\":1,\"root\":\"/delta\"}}\n";
+        imported.commitLines(add.getBytes(StandardCharsets.UTF_8), add.length(), CommitOptions.NONE);
+        TableFixture.commit(imported, Edit.remove("part-0"), true, CommitOptions.NONE);
+        cluster.clock.advance(LONGER);
+
+        assertThat(imported.vacuum().run(false, path -> {}).files()).isZero();
+    }
+
+    @Test
+    @KnownBug("new-file-under-a-dead-name")
+    void soIsOneThatIsStoredWhileVacuumDeletesThatName() {
+        node.commit(Edit.remove("file-1"));
+        cluster.clock.advance(LONGER);
+        node.pauseAt(Kind.DELETE.of("file-1"), () -> storeAgain("file-1"));
+        vacuum();
+
+        Throwable refusal = catchThrowable(() -> node.send(Edit.add("file-1", 1), CommitOptions.NONE));
+
+        assertThat(refusal != null || cluster.hasDataFile("file-1")).isTrue();
+    }
+
+    @Test
+    @KnownBug("only-clock-is-wrong")
+    void aWrongClockThatIsTheStoresTooEndsNothingEarly() {
+        node.commit(Edit.remove("file-1"));
+        cluster.store.setClock(cluster.clock::nowMillis);
+        cluster.clock.setWrongBy(LONGER);
+
+        assertThat(cluster.start().table().vacuum().run(false, path -> {}).files())
+                .isZero();
+    }
+}
