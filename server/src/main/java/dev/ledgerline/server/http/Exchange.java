@@ -84,6 +84,19 @@ public final class Exchange implements Caller {
         steps.bind(match.route());
     }
 
+    /** Whether the last long reply for this path met damage. */
+    boolean followsDamage() {
+        return traffic.damagedPaths().contains(Request.getPathInContext(request));
+    }
+
+    void noteDamage(boolean met) {
+        if (met) {
+            traffic.damagedPaths().add(Request.getPathInContext(request));
+        } else {
+            traffic.damagedPaths().remove(Request.getPathInContext(request));
+        }
+    }
+
     /** Names this request in metrics. */
     void countAs(String operation) {
         this.operation = operation;

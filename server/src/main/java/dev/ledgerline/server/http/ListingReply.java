@@ -1,5 +1,7 @@
 package dev.ledgerline.server.http;
 
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.server.admission.BufferBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -67,7 +69,10 @@ public final class ListingReply {
             if (rest != null) {
                 exchange.countAsLarge();
                 steps.requireStream();
-                if (measures) {
+                if (exchange.followsDamage()) {
+                    rehearse();
+                }
+                if (measures && rest != null) {
                     measure(rest);
                 }
             }
@@ -76,6 +81,20 @@ public final class ListingReply {
             throw e;
         }
         sendWhatThereIs();
+    }
+
+    /** A reply that breaks off cannot say why. So its repeat is produced once unsent, and is then whole or refused. */
+    private void rehearse() {
+        reset();
+        listing.open(source -> {
+            try (source) {
+                while (source.next() != null) {
+                    // Only a failure matters.
+                }
+            }
+        });
+        exchange.noteDamage(false);
+        listing.open(source -> collect(source, 0));
     }
 
     private void measure(Rest unsent) {
@@ -160,10 +179,13 @@ public final class ListingReply {
         exchange.resume(() -> sendNext(source));
     }
 
-    private static @Nullable ByteBuffer pull(Listing.Source source) {
+    private @Nullable ByteBuffer pull(Listing.Source source) {
         try {
             return source.next();
         } catch (RuntimeException e) {
+            if (e instanceof LedgerlineException failure && failure.code() == ErrorCode.CORRUPT) {
+                exchange.noteDamage(true);
+            }
             source.failedMidway(e);
             throw e;
         }

@@ -15,6 +15,7 @@ final class Traffic {
     private final Executor threads;
     private final Observer observer;
     private final Set<Exchange> exchanges = ConcurrentHashMap.newKeySet();
+    private final Set<String> damagedPaths = ConcurrentHashMap.newKeySet();
 
     Traffic(Admission admission, Executor threads, Observer observer) {
         this.admission = admission;
@@ -32,6 +33,11 @@ final class Traffic {
 
     Observer observer() {
         return observer;
+    }
+
+    /** The paths whose last long reply met damage. */
+    Set<String> damagedPaths() {
+        return damagedPaths;
     }
 
     void add(Exchange exchange) {

@@ -2,9 +2,11 @@ package dev.ledgerline.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sequencing;
 import dev.ledgerline.core.plan.IndexPending;
@@ -143,6 +145,19 @@ class HttpListenerTest {
         Served.await(
                 "the source is closed",
                 () -> openSources.get() == 0 && admission.streams().running() == 0);
+    }
+
+    @Test
+    void itsRepeatNamesTheDamage() {
+        assertThatThrownBy(get("/list?pieces=3000")::reply).isInstanceOf(UncheckedIOException.class);
+
+        assertThat(get("/list?pieces=3000").reply().problem(500, "corrupt")).contains("A part is damaged.");
+    }
+
+    @Test
+    @KnownBug("deep-damage-breaks-one-reply")
+    void soDoesTheFirstReply() {
+        assertThatCode(get("/list?pieces=3000")::reply).doesNotThrowAnyException();
     }
 
     @Test
