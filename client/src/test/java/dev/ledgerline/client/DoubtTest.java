@@ -91,6 +91,15 @@ class DoubtTest extends Fakes {
                 .contains("spool is gone", fake.received.get(0).key());
     }
 
+    @Test
+    void aRepeatTellsItsAge() throws IOException {
+        FakeCoordinator fake = answering(null, version(1));
+
+        table(fake).commit(ONE_FILE);
+
+        assertThat(fake.received.get(1).headers()).containsKey("ledgerline-age-ms");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {200, 302, 400, 401, 403, 404, 409, 410, 413, 500, 502})
     void aProxysOwnStatusNeverSaysThatNothingWasWritten(int status) throws IOException {

@@ -108,6 +108,14 @@ class BadRequestsTest {
     }
 
     @Test
+    void aRepeatThatIsOlderThanKeysAreKeptWritesNothing() {
+        served.send(COMMIT, adds(0, 1), "Idempotency-Key: k", "Ledgerline-Age-Ms: 86400001")
+                .problem(503, "outcome_unknown");
+        served.send(COMMIT, adds(0, 1), "Idempotency-Key: k", "Ledgerline-Age-Ms: long")
+                .problem(400, "bad_request");
+    }
+
+    @Test
     void workPastTheSpillCapIsRefused() {
         assertThat(served.send(COMMIT, adds(0, 600_000)).problem(507, "spill_cap_exceeded"))
                 .contains("--spill-cap");

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 
 /** The attempts at one request: where each goes, how long to wait in between, and when to give up. */
@@ -27,6 +28,7 @@ final class Call<T> {
     private final Request request;
     private final Transport.Reader<T> reader;
     private final Set<Endpoint> tried = new HashSet<>();
+    private final long startNanos = System.nanoTime();
     private String lastFailure = "";
     private long firstFailureNanos;
     private long retryAfterMillis;
@@ -61,7 +63,7 @@ final class Call<T> {
                 throw LedgerlineException.busy(
                         transport.isClosed() ? "The client is closed." : "The caller was interrupted.");
             }
-            Race race = transport.race(endpoints.next(tried), request);
+            Race race = transport.race(endpoints.next(tried), isInDoubt() ? aged() : request);
             try {
                 return read(race, race.run());
             } catch (Refusal refusal) {
@@ -74,6 +76,12 @@ final class Call<T> {
             }
             awaitNextAttempt(race.hedging());
         }
+    }
+
+    /** Lets the coordinator refuse a repeat that is older than keys are kept, as after a long pause of this process. */
+    private Request aged() {
+        return request.with(
+                "Ledgerline-Age-Ms", Long.toString(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
     }
 
     private T read(Race race, Response reply) throws IOException {

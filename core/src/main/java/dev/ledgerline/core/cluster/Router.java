@@ -79,7 +79,12 @@ public final class Router {
 
     /** Like {@link #ask}, but leaves the wait to the caller. */
     public Pending<Request.Answer> begin(Request request) {
-        Delivery delivery = new Delivery(request);
+        return begin(request, () -> {});
+    }
+
+    /** The same with a {@code check} that runs before each attempt, and may refuse it. */
+    public Pending<Request.Answer> begin(Request request, Runnable check) {
+        Delivery delivery = new Delivery(request, check);
         return Pending.begin(() -> delivery.deliver(head.peek()))
                 .recovering(NotSequencerException.class, moved -> delivery.repeat())
                 .recovering(LedgerlineException.class, e -> {
@@ -277,10 +282,12 @@ public final class Router {
 
     private final class Delivery {
         private final Request request;
+        private final Runnable check;
         private final long deadline = platform.nanoTime() + PATIENCE.toNanos();
         private boolean inDoubt;
 
-        Delivery(Request request) {
+        Delivery(Request request, Runnable check) {
+            this.check = check;
             this.request = request;
         }
 
@@ -300,6 +307,7 @@ public final class Router {
         }
 
         Pending<Request.Answer> deliver(TableState state) {
+            check.run();
             Entry.Fence sequencer = state.sequencer();
             if (!head.leads(state)) {
                 // One of an older format could not read the request, and the fence shuts it out for good.

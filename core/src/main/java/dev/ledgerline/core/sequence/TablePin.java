@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class TablePin {
     private final String name;
     private final AtomicReference<@Nullable String> id;
+    private volatile @Nullable Long sentNanos;
 
     public TablePin(String name, @Nullable String id) {
         this.name = name;
@@ -20,6 +21,15 @@ public final class TablePin {
     /** Null until the request has met a table. */
     public @Nullable String id() {
         return id.get();
+    }
+
+    /** When the first copy of the request was sent, by this process's monotonic clock. Null if it has no key. */
+    public @Nullable Long sentNanos() {
+        return sentNanos;
+    }
+
+    public void setSentNanos(long nanos) {
+        sentNanos = nanos;
     }
 
     public boolean allows(String tableId) {

@@ -135,7 +135,7 @@ final class Commits {
         IndexAhead.ahead(storage, planner, state, change.adds());
         boolean isSmall = change.addCount() + change.removeCount() <= URGENT_ACTIONS;
         try (Cores.Urgent unused = isSmall ? storage.resources().cores().urgent() : null) {
-            return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)))
+            return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)), RequestAge.checkFor(table))
                     .map(answer -> new CommitResult(answer.number(), answer.skipped()))
                     .recovering(LedgerlineException.class, e -> unlessRepeated(commit, e));
         }
@@ -164,7 +164,7 @@ final class Commits {
             throw LedgerlineException.badRequest("Give columns to add, a retention, or both.");
         }
         CommitRequest request = CommitRequest.of(table.current().id(), Change.EMPTY, options, storage.platform());
-        return router.send(new Request.Commit(request.altering(change)));
+        return versionOf(request.altering(change));
     }
 
     long restore(TableState head, long version, CommitOptions options) {
@@ -176,6 +176,12 @@ final class Commits {
             return request.resultFrom(earlier).version();
         }
         // Only the sequencer may refuse it, since a first copy can be in a slot that is not yet confirmed.
-        return router.send(new Request.Commit(request));
+        return versionOf(request);
+    }
+
+    private long versionOf(CommitRequest request) {
+        return router.begin(new Request.Commit(request), RequestAge.checkFor(table))
+                .finish()
+                .number();
     }
 }

@@ -73,7 +73,9 @@ public final class Merges {
         int tasks = plan.tasks().size();
         Entry.MergeOpened entry = new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, null);
         RunId opened = Objects.requireNonNull(
-                router.ask(new Request.OpenMerge(state.id(), entry)).job());
+                router.begin(new Request.OpenMerge(state.id(), entry), RequestAge.checkFor(table))
+                        .finish()
+                        .job());
         return opened.equals(id)
                 ? info(id, plan, IntStream.range(0, tasks).boxed().toList(), null)
                 : get(opened.toString());

@@ -25,6 +25,7 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.CorruptException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -60,6 +61,12 @@ public final class Table {
         this.router = shared.router();
         this.commits = shared.commits(table);
         this.history = new CommitHistory(table);
+    }
+
+    /** Makes this the handle of one keyed request, whose write is refused once it is older than keys are kept. */
+    public Table forRequestOfAge(Duration age) {
+        pin.setSentNanos(storage.platform().nanoTime() - age.toNanos());
+        return this;
     }
 
     public String name() {

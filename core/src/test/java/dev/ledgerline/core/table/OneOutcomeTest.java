@@ -3,10 +3,12 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
@@ -152,6 +154,36 @@ class OneOutcomeTest {
 
         assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> follower.send(Edit.add("a", 1), KEYED));
         assertThat(sequencer.files(At.newest())).containsKey("a");
+    }
+
+    @Test
+    void aCopyThatIsHeldUpForLongerThanKeysAreKeptIsRefused() {
+        Table held = follower.table().forRequestOfAge(Duration.ZERO);
+        outliveTheKeyOfAFileThatIsRemoved();
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> TableFixture.commit(held, Edit.add("a", 1), true, KEYED));
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> held.restore(sequencer.version(), KEYED));
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> held.merges().open(MERGE, "key"));
+        assertThat(sequencer.files(At.newest())).doesNotContainKey("a");
+    }
+
+    @Test
+    @KnownBug("copy-older-than-its-key")
+    void aCopyThatWasHeldUpBeforeAnyCoordinatorSawItIsNotAppliedTwice() {
+        outliveTheKeyOfAFileThatIsRemoved();
+
+        Throwable unused = catchThrowable(() ->
+                TableFixture.commit(follower.table().forRequestOfAge(Duration.ZERO), Edit.add("a", 1), true, KEYED));
+
+        assertThat(sequencer.files(At.newest())).doesNotContainKey("a");
+    }
+
+    private void outliveTheKeyOfAFileThatIsRemoved() {
+        sequencer.send(Edit.add("a", 1), KEYED);
+        sequencer.send(Edit.remove("a"), CommitOptions.NONE);
+        sequencer.table().checkpoint(false);
+        cluster.clock.advance(Cluster.DEFINITION.keyRetention().multipliedBy(2));
+        sequencer.ledger.compactDue(Compactor.Size.SMALL);
     }
 
     @ParameterizedTest

@@ -55,6 +55,11 @@ public final class RequestBody {
         return bytes > LONG_JSON_BYTES;
     }
 
+    /** The time since the request began to arrive. */
+    public Duration age() {
+        return Duration.ofNanos(System.nanoTime() - request.getBeginNanoTime());
+    }
+
     /** The Content-Length, or -1. */
     public long announcedBytes() {
         return request.getLength();

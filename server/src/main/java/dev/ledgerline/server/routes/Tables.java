@@ -1,17 +1,23 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Exchange;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What every route under /v1/tables/{table} does alike. */
 record Tables(Ledger ledger, Resources resources) {
     private static final String ID = "Ledgerline-Table-Id";
+    private static final String AGE = "Ledgerline-Age-Ms";
+    private static final Pattern MILLISECONDS = Pattern.compile("[0-9]{1,12}");
 
     /** Opens the request's table, which may block. A request that names an id never reaches another table. */
     Table open(Exchange exchange) {
@@ -23,7 +29,17 @@ record Tables(Ledger ledger, Resources resources) {
         if (memory != null) {
             exchange.steps().holdDuringStep(memory::close);
         }
-        return identified(exchange, ledger.table(exchange.table(), id));
+        Table table = identified(exchange, ledger.table(exchange.table(), id));
+        return exchange.header("Idempotency-Key") == null ? table : table.forRequestOfAge(ageOf(exchange));
+    }
+
+    /** The time since the first copy was sent, as far as the client tells and this process has seen. */
+    private static Duration ageOf(Exchange exchange) {
+        String millis = Objects.requireNonNullElse(exchange.header(AGE), "0");
+        if (!MILLISECONDS.matcher(millis).matches()) {
+            throw LedgerlineException.badRequest(AGE + " must be a whole number of milliseconds.");
+        }
+        return exchange.body().age().plusMillis(Long.parseLong(millis));
     }
 
     /** Lets clients tell a table that was dropped and created again from one whose versions went backwards. */
