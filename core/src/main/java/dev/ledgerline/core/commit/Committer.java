@@ -255,6 +255,9 @@ public final class Committer {
                         draft);
             }
             resolution.requireNoneRevived(draft.files(), removalsToAvoid(draft), draft.version());
+            if (draft.definition().root() != null) {
+                resolution.requireSameRoots(draft.files(), draft.version());
+            }
             if (expired != null) {
                 throw expired;
             }

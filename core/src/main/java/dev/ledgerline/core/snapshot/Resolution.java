@@ -1,5 +1,10 @@
 package dev.ledgerline.core.snapshot;
 
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.KeyMerge;
+import dev.ledgerline.core.run.RowBatch;
+import java.util.HashSet;
+import java.util.ArrayList;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.EntryCursor;
@@ -26,6 +31,7 @@ public final class Resolution {
     private final Change change;
     private final PathSet adds;
     private final PathSet removes;
+    private final Set<RunId> withSameRoots = new HashSet<>();
 
     public Resolution(Storage storage, Change change) {
         this.storage = storage;
@@ -134,6 +140,34 @@ public final class Resolution {
                             + (revived.size() < NAMED_PATHS ? "." : ", and perhaps more.") + " Nothing was written.",
                     version);
         }
+    }
+
+    /**
+     * Refuses the change as a conflict if it adds a live path with another root. That names another file, whose entry
+     * would silently take the place of the live one.
+     */
+    public void requireSameRoots(Snapshot snapshot, long version) {
+        List<Rows> replaced = adds.liveRowsIn(snapshot).stream()
+                .filter(some -> !withSameRoots.contains(some.run()))
+                .toList();
+        if (replaced.isEmpty()) {
+            return;
+        }
+        List<MaskedRun> both = new ArrayList<>(snapshot.openOnly(replaced, storage));
+        both.addAll(storage.openWhole(change.adds()));
+        int previousRoot = 0;
+        for (KeyMerge entries = new KeyMerge(both, 0); entries.advance(); ) {
+            int root = entries.cursor().flags() & RowBatch.EXTERNAL;
+            if (entries.sameAsPrevious() && root != previousRoot) {
+                throw LedgerlineException.conflict(
+                        "The path " + entries.cursor().path() + " is live, and names another file: one of the two lies"
+                                + " under the imported root, and one in the table's own folder. Give the new file another"
+                                + " name, or first remove the live one. Nothing was written.",
+                        version);
+            }
+            previousRoot = root;
+        }
+        replaced.forEach(some -> withSameRoots.add(some.run()));
     }
 
     private String describe(long notLive, List<Rows> live, Snapshot snapshot, long version) {
