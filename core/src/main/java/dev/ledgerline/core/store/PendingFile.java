@@ -96,10 +96,11 @@ final class PendingFile implements Upload {
         try {
             file.force(false);
             boolean linked = link();
-            close();
             if (linked) {
+                // Before the temporary file goes, or whoever deletes the target at once could take the folder too.
                 folders.sync(Folders.parent(target));
             }
+            close();
             return linked;
         } catch (IOException failure) {
             throw StoreException.failed("create", target.toString(), failure);
