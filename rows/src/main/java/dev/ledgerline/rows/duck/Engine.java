@@ -61,14 +61,16 @@ public final class Engine implements AutoCloseable {
     }
 
     public static Engine open() {
+        return open(System.getenv(MEMORY_VARIABLE));
+    }
+
+    static Engine open(@Nullable String memory) {
         Scratch scratch = new Scratch();
         Properties settings = new Properties();
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
         settings.setProperty("temp_directory", scratch.newPath().toString());
         settings.setProperty("threads", Integer.toString(Runtime.getRuntime().availableProcessors()));
-
-        String memory = System.getenv(MEMORY_VARIABLE);
         if (memory != null) {
             settings.setProperty("memory_limit", memory);
         }
@@ -80,7 +82,10 @@ public final class Engine implements AutoCloseable {
             return engine;
         } catch (SQLException e) {
             scratch.close();
-            throw failure(e);
+            // Not a bad request, for which a worker would end the merge: no statement has run yet.
+            String setting = memory == null ? "" : " " + MEMORY_VARIABLE + " is '" + memory + "'.";
+            throw new LedgerlineException(
+                    ErrorCode.INTERNAL, "DuckDB cannot start." + setting + " " + failure(e).detail(), e);
         }
     }
 

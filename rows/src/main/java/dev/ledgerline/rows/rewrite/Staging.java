@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.rewrite;
 
+import java.util.regex.Pattern;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
@@ -21,6 +22,8 @@ final class Staging {
     private static final String FAILURE = "failure";
     private static final String STUCK = "stuck";
     private static final int SETBACKS_FORGIVEN = 2;
+    private static final Pattern NOTE = Pattern.compile(
+            "files-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|(counts|matched|setback-\\d+)-\\d+|failure|stuck");
 
     private final Store store;
     private final String prefix;
@@ -83,9 +86,11 @@ final class Staging {
         return detail == null ? null : new String(detail, StandardCharsets.UTF_8);
     }
 
-    /** The full names of all notes. */
+    /** The full names of all notes. Users may keep files in such a folder too, even committed ones. */
     List<String> notes() {
-        return store.list(prefix, "", Integer.MAX_VALUE);
+        return store.list(prefix, "", Integer.MAX_VALUE).stream()
+                .filter(name -> NOTE.matcher(name.substring(prefix.length())).matches())
+                .toList();
     }
 
     /** By the name of their note. */

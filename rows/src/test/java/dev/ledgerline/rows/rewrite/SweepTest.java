@@ -109,4 +109,16 @@ class SweepTest {
 
         assertThat(cluster.storedPaths("t")).contains("pending");
     }
+
+    @Test
+    void theFilesOfUsersStayEvenAmongTheNotes() {
+        List<String> own = List.of("_staging/" + merge.id() + "/files-1.parquet", "_staging/batch-7/part-0.parquet");
+        own.forEach(path -> store.create(path, ByteBuffer.allocate(1)));
+        attempt(merge.id(), "lost");
+        merge.abandon();
+
+        Sweep.run(table, store);
+
+        assertThat(cluster.storedPaths("t")).containsExactlyInAnyOrderElementsOf(own);
+    }
 }
