@@ -27,6 +27,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -53,7 +54,7 @@ class AppendTest {
                 List.of(cluster.file("id,day\n1,2026-12-01\n2,\n"), cluster.file("{\"id\":3,\"day\":\"2026-12-01\"}")),
                 AppendOptions.DEFAULTS.withPartitionBy(List.of("DAY")));
 
-        assertThat(report).isEqualTo(new AppendReport(1, 3, 2, table("id long; day date", "day"), List.of(), false));
+        assertThat(report).isEqualTo(new AppendReport(1, 3, 2, table("id long; day date", "day"), Map.of(), false));
         assertThat(cluster.select("FROM t")).containsExactly("(1, 2026-12-01)", "(2, NULL)", "(3, 2026-12-01)");
     }
 
@@ -108,6 +109,23 @@ class AppendTest {
 
         assertThat(cluster.append("t", "id\n2\n").absentColumns()).containsExactly("note");
         assertThat(cluster.select("FROM t")).containsExactly("(1, NULL)", "(2, NULL)");
+    }
+
+    @Test
+    void aColumnThatOnlySomeFilesLackIsReportedWithThem() {
+        Path tuesday = cluster.file("id\n2\n");
+
+        AppendReport report =
+                cluster.rows.append("t", List.of(cluster.file("id,kg\n1,5\n"), tuesday), AppendOptions.DEFAULTS);
+
+        assertThat(report.filesLacking()).isEqualTo(Map.of("kg", List.of(tuesday.toString())));
+        assertThat(cluster.rows
+                        .register(
+                                "t",
+                                List.of(cluster.putParquet("t", "a", "SELECT 3::BIGINT AS id")),
+                                AppendOptions.DEFAULTS)
+                        .absentColumns())
+                .containsExactly("kg");
     }
 
     @Test

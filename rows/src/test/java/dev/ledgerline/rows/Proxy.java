@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A proxy before a coordinator that misbehaves as a test tells it, and a client that goes through it. */
 public final class Proxy implements AutoCloseable {
+    public final String url;
     public final LedgerlineClient client;
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -91,10 +92,8 @@ public final class Proxy implements AutoCloseable {
             exchange.close();
         });
         server.start();
-        client = LedgerlineClient.builder(
-                        "http://localhost:" + server.getAddress().getPort())
-                .retryFor(retryFor)
-                .connect();
+        url = "http://localhost:" + server.getAddress().getPort();
+        client = LedgerlineClient.builder(url).retryFor(retryFor).connect();
     }
 
     @Override

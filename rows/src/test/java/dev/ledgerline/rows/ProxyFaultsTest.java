@@ -3,6 +3,7 @@ package dev.ledgerline.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.command.Product;
 import dev.ledgerline.rows.Proxy.Answer;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
@@ -44,6 +45,19 @@ class ProxyFaultsTest {
         }
 
         assertThat(cluster.select("SELECT id FROM t")).containsExactly("(2,)", "(4,)");
+    }
+
+    @Test
+    void aCommandInDoubtGivesAdviceThatItCanFollow(@TempDir Path folder) throws IOException {
+        try (Proxy proxy =
+                        new Proxy(cluster, RETRY_FOR, call -> call.is("POST", ".*/commits") ? null : call.forward());
+                Product product = Product.in(folder)) {
+            String file = cluster.file("id,bay\n5,3\n").toString();
+            Product.Result result = product.run("append", "t", file, "--retry-for=5s", "--coordinator", proxy.url);
+
+            assertThat(result.status()).isEqualTo(6);
+            assertThat(result.err()).contains("ledgerline history t", "--epoch").doesNotContain("idempotency");
+        }
     }
 
     @ParameterizedTest

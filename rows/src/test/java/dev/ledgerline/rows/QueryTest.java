@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.query.OutputFormat;
 import dev.ledgerline.rows.query.Query;
+import dev.ledgerline.rows.rewrite.RewriteOptions;
+import dev.ledgerline.rows.source.TextOptions;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Path;
@@ -97,6 +100,77 @@ class QueryTest {
         cluster.append(copy, print("FROM t; -- all of it", format));
 
         assertThat(cluster.select("FROM " + copy)).isEqualTo(Schemas.rows(model, "FROM t"));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CSV", "JSON"})
+    void appendReadsBackNestedValuesToo(OutputFormat format) {
+        String leaves = "{seal: seal, kg: kg, ratio: ratio, fee: fee, \"a \"\"b\"\", (c)\": note, seen: seen,"
+                + " share: 0.5::DECIMAL(18,18), 'order': ok}";
+        String rows = ("SELECT id, %1$s AS box, [[%1$s, NULL], [], NULL] AS lists,"
+                        + " MAP {coalesce(seal, ''::BLOB): %1$s} AS by_seal, MAP {coalesce(kg, 1): [seal]} AS by_kg FROM t")
+                .formatted(leaves);
+        String copy = "nested_" + format;
+        cluster.rows.append(copy, List.of(AwkwardRows.saveParquet(model, rows + " LIMIT 0")), AppendOptions.DEFAULTS);
+
+        cluster.append(copy, print(rows, format));
+
+        assertThat(cluster.select("FROM " + copy)).isEqualTo(Schemas.rows(model, rows));
+    }
+
+    @Test
+    void nestedValuesAreStrictJson() {
+        assertThat(print(
+                        "SELECT {seal: 'SEAL'::BLOB, kg: ['NaN'::FLOAT, 0.1::FLOAT], share: .5::DECIMAL(2,2)} AS box,"
+                                + " [1, 2]::INT[2] AS pair, [(1, 'a')] AS rows, ['a,)'::ENUM('a,)')] AS kinds",
+                        OutputFormat.JSON))
+                .startsWith("{\"box\":{\"seal\":\"U0VBTA==\",\"kg\":[\"NaN\",0.1],\"share\":0.50},\"pair\":[1,2],")
+                .endsWith("\"kinds\":[\"a,)\"]}\n");
+    }
+
+    @Test
+    @KnownBug("csv-row-of-nulls-is-skipped")
+    void aRowOfOnlyNullsComesBackFromCsv() {
+        cluster.client.create("nulls", table("a long; b long"));
+
+        assertThat(cluster.append("nulls", print("SELECT NULL AS a, NULL AS b", OutputFormat.CSV))
+                        .rows())
+                .isOne();
+    }
+
+    @Test
+    void aNameWithDotsIsNeverTakenForItsLastPart() {
+        cluster.append("archive.t", "id\n-1\n");
+
+        assertThat(cluster.select("SELECT t.id FROM archive.t AT (VERSION => 1)"))
+                .containsExactly("(-1,)");
+        assertThat(cluster.select("FROM archive.t")).containsExactly("(-1,)");
+        assertThat(cluster.select("SELECT count(*) FROM main.t AT (VERSION => 1)"))
+                .containsExactly("(4,)");
+        assertThatThrownBy(() -> cluster.select("FROM other.t AT (VERSION => 1)"))
+                .hasMessageContaining("other");
+    }
+
+    @Test
+    void aColumnWithALineBreakInItsNameCanBeFilteredAndBeAKey() {
+        String heading = "\"Weight\n(kg)\"";
+        cluster.append("headings", "id," + heading + "\n1,5\n2,6\n");
+        cluster.rows.merge(
+                "headings",
+                cluster.file("id," + heading + "\n3,5\n"),
+                List.of("Weight\n(kg)"),
+                TextOptions.DEFAULTS,
+                RewriteOptions.DEFAULTS);
+
+        assertThat(cluster.select("SELECT id FROM headings WHERE " + heading + " = 5"))
+                .containsExactly("(3,)");
+    }
+
+    @Test
+    void aLateFailureNamesItsCause() {
+        String sql = "SELECT (CASE range WHEN 2900000 THEN 'x' ELSE '1' END)::INTEGER FROM range(3000000)";
+
+        assertThatThrownBy(() -> print(sql, OutputFormat.CSV)).hasMessageContaining("Could not convert");
     }
 
     @Test

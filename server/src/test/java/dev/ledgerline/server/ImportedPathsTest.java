@@ -16,7 +16,8 @@ class ImportedPathsTest {
         String imported = adds(0, 1).replace("\"size\"", root + "\"size\"");
         String own = adds(1, 2);
         try (Served served = new Served(folder)) {
-            served.send("PUT " + TABLE, "{" + root + Served.DEFINITION.substring(1)).expect(201);
+            served.send("PUT " + TABLE, "{" + root + Served.DEFINITION.substring(1))
+                    .expect(201);
             served.commit(TABLE, imported + own);
 
             for (String clash : new String[] {adds(0, 400), own.replace("\"size\"", root + "\"size\"")}) {

@@ -1,16 +1,16 @@
 package dev.ledgerline.core.snapshot;
 
-import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.run.KeyMerge;
-import dev.ledgerline.core.run.RowBatch;
-import java.util.HashSet;
-import java.util.ArrayList;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.KeyMerge;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sort.Change;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

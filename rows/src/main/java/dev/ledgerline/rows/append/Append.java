@@ -17,6 +17,7 @@ import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.NewFiles;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.source.Absences;
 import dev.ledgerline.rows.source.Source;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,16 +69,12 @@ public final class Append {
                 return AppendReport.repeatedAt(version);
             }
             stored.keep();
-            List<String> absent = definition.schema().stream()
-                    .filter(column -> !source.columns().contains(column))
-                    .map(Field::name)
-                    .toList();
             return new AppendReport(
                     version,
                     FileStatistics.rowsOf(entries),
                     entries.size(),
                     existing == null ? definition : null,
-                    absent,
+                    source.absences().byColumn(),
                     false);
         }
     }
@@ -90,12 +87,18 @@ public final class Append {
         }
         requireAgreement(info.definition());
         try (Engine engine = Engine.open()) {
-            List<DataFile> entries = new Registration(engine, info).entriesOf(locations);
+            Absences absences = new Absences(info.definition());
+            List<DataFile> entries = new Registration(engine, info, absences).entriesOf(locations);
             CommitResult result = commitOnce(info, entries);
             return result.skipped()
                     ? AppendReport.repeatedAt(result.version())
                     : new AppendReport(
-                            result.version(), FileStatistics.rowsOf(entries), entries.size(), null, List.of(), false);
+                            result.version(),
+                            FileStatistics.rowsOf(entries),
+                            entries.size(),
+                            null,
+                            absences.byColumn(),
+                            false);
         }
     }
 

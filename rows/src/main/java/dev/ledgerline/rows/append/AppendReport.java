@@ -2,6 +2,7 @@ package dev.ledgerline.rows.append;
 
 import dev.ledgerline.api.schema.TableDefinition;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the new version; the current one if there was nothing to commit
  * @param created the table, if the append created it
- * @param absentColumns the table's columns that no file had, and which are null in the new rows
+ * @param filesLacking by the name of a column, the input files that lack it, and in whose rows it is null
  * @param repeated whether the epoch had been committed before, so that nothing changed
  */
 public record AppendReport(
@@ -17,9 +18,14 @@ public record AppendReport(
         long rows,
         int files,
         @Nullable TableDefinition created,
-        List<String> absentColumns,
+        Map<String, List<String>> filesLacking,
         boolean repeated) {
     static AppendReport repeatedAt(long version) {
-        return new AppendReport(version, 0, 0, null, List.of(), true);
+        return new AppendReport(version, 0, 0, null, Map.of(), true);
+    }
+
+    /** The table's columns that one input file or more lacks. */
+    public List<String> absentColumns() {
+        return List.copyOf(filesLacking.keySet());
     }
 }

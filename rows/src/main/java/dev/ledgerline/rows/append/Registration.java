@@ -20,6 +20,7 @@ import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Types;
 import dev.ledgerline.rows.parquet.ParquetGroup;
+import dev.ledgerline.rows.source.Absences;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,8 +38,10 @@ final class Registration {
     private final String prefix;
     private final TableDefinition table;
     private final TableFolder folder;
+    private final Absences absences;
 
-    Registration(Engine engine, TableInfo info) {
+    Registration(Engine engine, TableInfo info, Absences absences) {
+        this.absences = absences;
         this.engine = engine;
         location = info.location();
         table = info.definition();
@@ -88,6 +91,9 @@ final class Registration {
     private List<DataFile> describe(ParquetGroup group, List<LocalFile> batch, List<Footer> footers) {
         List<Field> present = columnsOf(
                 group.schema(), batch.get(group.positions().get(0)).entry().path());
+        List<Field> given = new ArrayList<>(present);
+        given.addAll(table.partitionColumns());
+        group.positions().forEach(file -> absences.see(batch.get(file).entry().path(), given));
         List<Field> storedPartitions =
                 table.partitionColumns().stream().filter(present::contains).toList();
         List<Map<String, @Nullable String>> stored = StoredPartitions.read(engine, storedPartitions, group);

@@ -78,7 +78,7 @@ final class AppendCommand extends RowsCommand {
                         : rows.append(table, files.stream().map(Path::of).toList(), options));
     }
 
-    private static String describe(String table, AppendReport report) {
+    private String describe(String table, AppendReport report) {
         if (report.repeated()) {
             return "Skipped: this epoch, or a later one, was appended before. The table is unchanged at version "
                     + report.version() + ".";
@@ -95,9 +95,26 @@ final class AppendCommand extends RowsCommand {
         }
         lines.add("Version %s: appended %s in %s."
                 .formatted(report.version(), count(report.rows(), "row"), count(report.files(), "file")));
-        if (!report.absentColumns().isEmpty()) {
-            lines.add("Not in the input, and so null: " + String.join(", ", report.absentColumns()) + ".");
-        }
+        Map<String, List<String>> absent = new LinkedHashMap<>();
+        report.filesLacking()
+                .forEach((column, lacking) -> absent.computeIfAbsent(nameOf(lacking), name -> new ArrayList<>())
+                        .add(column));
+        absent.forEach((where, columns) ->
+                lines.add("Not in %s, and so null: %s.".formatted(where, String.join(", ", columns))));
         return String.join("\n", lines);
+    }
+
+    private String nameOf(List<String> some) {
+        if (some.size() == files.size()) {
+            return "the input";
+        }
+        return some.get(0) + (some.size() == 1 ? "" : " and " + count(some.size() - 1, "more file"));
+    }
+
+    @Override
+    String adviceInDoubt(String table) {
+        return batch != null
+                ? "Run the same command again, which appends this epoch at most once."
+                : super.adviceInDoubt(table) + " With --app and --epoch, a repeat is always harmless.";
     }
 }

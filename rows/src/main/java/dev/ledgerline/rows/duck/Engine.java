@@ -85,7 +85,9 @@ public final class Engine implements AutoCloseable {
             // Not a bad request, for which a worker would end the merge: no statement has run yet.
             String setting = memory == null ? "" : " " + MEMORY_VARIABLE + " is '" + memory + "'.";
             throw new LedgerlineException(
-                    ErrorCode.INTERNAL, "DuckDB cannot start." + setting + " " + failure(e).detail(), e);
+                    ErrorCode.INTERNAL,
+                    "DuckDB cannot start." + setting + " " + failure(e).detail(),
+                    e);
         }
     }
 

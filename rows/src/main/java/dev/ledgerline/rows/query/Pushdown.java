@@ -1,7 +1,6 @@
 package dev.ledgerline.rows.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
@@ -31,9 +30,6 @@ public final class Pushdown {
     private static final String PASSES = "'expression_rewriter', 'filter_pullup', 'filter_pushdown', 'deliminator',"
             + " 'cte_filter_pusher', 'cte_inlining', 'outer_join_simplification', 'empty_result_pullup'";
 
-    /** A shorter condition is within all of a coordinator's limits. */
-    private static final int SURELY_ACCEPTED_CHARACTERS = 20_000;
-
     private final Map<String, StandIn> standIns = new HashMap<>();
 
     private record StandIn(String view, TableDefinition table, List<String> conditions) {}
@@ -53,7 +49,7 @@ public final class Pushdown {
         Map<String, String> conditions = new HashMap<>();
         for (StandIn standIn : pushdown.standIns.values()) {
             String condition = plan.isPresent() ? ConditionText.any(standIn.conditions()) : ALL;
-            conditions.put(standIn.view(), isAccepted(condition, standIn.table()) ? condition : ALL);
+            conditions.put(standIn.view(), acceptedOrAll(condition, standIn.table()));
             engine.execute("DROP VIEW " + Sql.name(standIn.view()));
         }
         return conditions;
@@ -83,17 +79,13 @@ public final class Pushdown {
         }
     }
 
-    private static boolean isAccepted(String condition, TableDefinition table) {
+    /** A coordinator refuses a condition that is too long, or that names a column which its syntax cannot spell. */
+    public static String acceptedOrAll(String condition, TableDefinition table) {
         try {
-            if (condition.length() > SURELY_ACCEPTED_CHARACTERS) {
-                Condition.parse(condition, table);
-            }
-            return true;
-        } catch (LedgerlineException e) {
-            if (e.code() != ErrorCode.TOO_LARGE) {
-                throw e;
-            }
-            return false;
+            Condition.parse(condition, table);
+            return condition;
+        } catch (LedgerlineException refused) {
+            return ALL;
         }
     }
 }

@@ -109,7 +109,7 @@ public final class Query implements AutoCloseable {
             // Again, to learn the cause. The failure has taken the views with it.
             engine.execute("ROLLBACK");
             planFiles();
-            engine.read("SELECT * FROM query(" + Sql.text(select) + ") LIMIT 1000000", rows -> {});
+            engine.read("SELECT max(hash(COLUMNS(*))) FROM query(" + Sql.text(select) + ")", rows -> {});
             throw new LedgerlineException(ErrorCode.INTERNAL, "The query failed, but not when repeated. Run it again.");
         }
         return List.copyOf(filesRead);

@@ -24,47 +24,26 @@ final class ResultText {
     private final OutputFormat format;
     private final Writer out;
 
-    /**
-     * A column of the result.
-     *
-     * @param type DuckDB's name for it
-     */
-    record Column(String name, String type) {
-        boolean isNumber() {
-            return type.matches("U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|FLOAT|DOUBLE|DECIMAL\\([\\d,]*\\)");
+    /** A column of the result. */
+    record Column(String name, ResultType type) {
+        /** @param typeName DuckDB's */
+        Column(String name, String typeName) {
+            this(name, new ResultType(typeName));
         }
 
-        boolean isNested() {
-            return type.matches("(?s)(STRUCT|MAP|UNION)\\(.*|.*]|JSON");
+        boolean isNumber() {
+            return type.isNumber();
         }
 
         String asText(String value) {
-            if (isNested()) {
-                return "to_json(" + value + ")::VARCHAR";
-            }
-            return type.equals("BLOB") ? "to_base64(" + value + ")" : value + "::VARCHAR";
+            return type.asText(value);
         }
 
         String asCsv(String text) {
             return isNumber()
-                    ? text
+                    ? type.asPortable(text)
                     : "CASE WHEN regexp_matches(%1$s, %2$s) THEN '\"' || replace(%1$s, '\"', '\"\"') || '\"' ELSE %1$s END"
                             .formatted(text, Sql.text(NEEDS_QUOTES));
-        }
-
-        String asJson(String text) {
-            if (type.equals("FLOAT") || type.equals("DOUBLE")) {
-                return ("CASE %1$s WHEN 'nan' THEN '\"NaN\"' WHEN '-nan' THEN '\"NaN\"' WHEN 'inf' THEN '\"Infinity\"'"
-                                + " WHEN '-inf' THEN '\"-Infinity\"' ELSE %1$s END")
-                        .formatted(text);
-            }
-            if (isNumber()) {
-                // DuckDB leaves the zero out of a decimal that can have no digits before the point.
-                return type.matches("DECIMAL\\((\\d+),\\1\\)")
-                        ? "regexp_replace(" + text + ", '^(-?)\\.', '\\10.')"
-                        : text;
-            }
-            return isNested() || type.equals("BOOLEAN") ? text : "to_json(" + text + ")::VARCHAR";
         }
     }
 
@@ -115,7 +94,8 @@ final class ResultText {
     }
 
     private static String member(Column column, String text) {
-        return Sql.text(TextNode.valueOf(column.name()) + ":") + ", coalesce(" + column.asJson(text) + ", 'null')";
+        return Sql.text(TextNode.valueOf(column.name()) + ":") + ", "
+                + column.type().asJson(text);
     }
 
     private static String heading(Column column) {

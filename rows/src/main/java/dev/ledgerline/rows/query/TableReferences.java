@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tables that a query names. Each becomes a view of the same name, so DuckDB's own scoping decides what a name
- * means. Only a table with an {@code AT} clause gets another name, and only then is the SQL rewritten.
+ * means. Only a table with an {@code AT} clause, or with unquoted dots in its name, gets another name, and only then is the SQL rewritten.
  *
  * @param views by name
  */
@@ -35,12 +35,19 @@ record TableReferences(String sql, Map<String, Reference> views) {
         boolean rewritten = false;
         for (ObjectNode node : references) {
             String name = node.path("table_name").asText();
-            String table = find(name, tables);
+            List<String> path = new ArrayList<>();
+            node.at("/qualified_name/path").forEach(part -> path.add(part.asText()));
+            String joined = String.join(".", path);
+            String dotted = path.size() > 1 ? find(joined, tables) : null;
+            String table = dotted != null || !isOwn(path) ? dotted : find(name, tables);
             if (table == null) {
-                requireOtherMeaning(name, node, localNames, tables);
-            } else if (node.hasNonNull("at_clause")) {
+                requireOtherMeaning(path.size() > 1 ? joined : name, node, localNames, tables);
+            } else if (dotted != null || node.hasNonNull("at_clause")) {
                 String view = engine.newName();
-                views.put(view, new Reference(table, evaluate(engine, node.path("at_clause"))));
+                views.put(
+                        view,
+                        new Reference(
+                                table, node.hasNonNull("at_clause") ? evaluate(engine, node.path("at_clause")) : at));
                 redirect(node, view);
                 rewritten = true;
             } else if (!views.computeIfAbsent(name, view -> new Reference(table, at))
@@ -51,6 +58,12 @@ record TableReferences(String sql, Map<String, Reference> views) {
             }
         }
         return new TableReferences(rewritten ? Introspection.unparse(engine, tree) : sql, views);
+    }
+
+    /** Whether a name has no schema, or the one in which the views are made. */
+    private static boolean isOwn(List<String> path) {
+        return path.size() < 2
+                || String.join(".", path.subList(0, path.size() - 1)).matches("(?i)main|memory|memory\\.main");
     }
 
     private static void collect(JsonNode node, List<ObjectNode> references, Set<String> localNames) {
@@ -70,9 +83,7 @@ record TableReferences(String sql, Map<String, Reference> views) {
 
     /** A name that is no table's can still be a {@code WITH} query, a local file or one of DuckDB's own tables. */
     private static void requireOtherMeaning(String name, JsonNode node, Set<String> localNames, List<String> tables) {
-        if (!localNames.contains(name)
-                && !name.contains(".")
-                && node.path("schema_name").asText().isEmpty()) {
+        if (!localNames.contains(name) && (!name.contains(".") || node.hasNonNull("at_clause"))) {
             String others = String.join(", ", tables.subList(0, Math.min(20, tables.size())));
             throw LedgerlineException.notFound(
                     "There is no table '" + name + "'." + (tables.isEmpty() ? "" : " Tables include " + others + "."));
@@ -83,7 +94,7 @@ record TableReferences(String sql, Map<String, Reference> views) {
         if (node.path("alias").asText().isEmpty()) {
             node.put("alias", node.path("table_name").asText());
         }
-        node.putNull("at_clause").put("table_name", view);
+        node.putNull("at_clause").put("catalog_name", "").put("schema_name", "").put("table_name", view);
         node.putObject("qualified_name").putArray("path").add(view);
     }
 

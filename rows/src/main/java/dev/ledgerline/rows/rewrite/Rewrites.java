@@ -8,6 +8,7 @@ import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
+import dev.ledgerline.rows.query.Pushdown;
 import dev.ledgerline.rows.source.GivenFields;
 import dev.ledgerline.rows.source.Source;
 import dev.ledgerline.rows.source.TextOptions;
@@ -54,7 +55,8 @@ public final class Rewrites {
             requireDistinct(engine, rows, keys, file);
             Path staged = engine.scratch().newPath();
             engine.execute("COPY " + rows + " TO " + Sql.text(staged.toString()) + " (FORMAT parquet)");
-            return driver.run(Work.UPSERT, KeyCondition.of(engine, rows, keys), store -> {
+            String condition = Pushdown.acceptedOrAll(KeyCondition.of(engine, rows, keys), definition);
+            return driver.run(Work.UPSERT, condition, store -> {
                 String name = Staging.newSourceName();
                 store.putFile(name, staged);
                 return new Work.Upsert(name, names(keys), names(columns), GivenFields.paths(definition.schema()));

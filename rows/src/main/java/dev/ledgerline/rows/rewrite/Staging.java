@@ -1,6 +1,5 @@
 package dev.ledgerline.rows.rewrite;
 
-import java.util.regex.Pattern;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,14 +5,16 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import dev.ledgerline.api.schema.Field;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Separated values under a header. An empty field is a missing value. */
@@ -25,17 +27,17 @@ final class CsvFile extends TextFile {
     private static final CsvFactory TRIMMING =
             FORMAT.rebuild().enable(CsvParser.Feature.TRIM_SPACES).build();
 
-    private final Predicate<String> isColumn;
+    private final Function<String, Optional<Field>> find;
     private @Nullable CsvLayout layout;
 
     /**
      * Reads nothing yet.
      *
-     * @param isColumn recognises the table's column names, if there is a table yet
+     * @param find gives the table's column of a name, if there is a table yet
      */
-    CsvFile(Path path, TextOptions options, Predicate<String> isColumn) {
+    CsvFile(Path path, TextOptions options, Function<String, Optional<Field>> find) {
         super(path, options);
-        this.isColumn = isColumn;
+        this.find = find;
     }
 
     @Override
@@ -46,21 +48,37 @@ final class CsvFile extends TextFile {
         line = 1;
         List<@Nullable String> row = new ArrayList<>();
         try (JsonParser parser = open(layout.separator(), true, layout.isPadded())) {
+            CsvHeader header = new CsvHeader(layout.header(), find, options);
+            titleRows = 0;
             for (int above = 0; above < layout.headerRow(); above++) {
                 nextRow(parser, row);
-                if (CsvLayout.filled(row) > 2
-                        && 2 * CsvLayout.filled(row) > layout.header().size()) {
-                    throw new BadValue("this row lies above the header. Move the header to the top.");
-                }
+                header.requireTitle(row);
+                titleRows += CsvLayout.filled(row) > 0 ? 1 : 0;
             }
             nextRow(parser, row);
-            List<@Nullable String> header = new ArrayList<>(row);
-            int[] columns = columns(header, cells);
+            int[] columns = columns(row, cells);
             while (nextRow(parser, row)) {
-                // Files that were joined end to end repeat their header.
-                if (!isEmpty(row, columns.length) && !(columns.length > 1 && row.equals(header))) {
+                if (!isEmpty(row, columns.length) && !header.isRepeatedBy(row)) {
+                    requireNoSwallowedRow(row, layout.separator());
                     pass(row, columns, blank, cells);
                 }
+            }
+        }
+    }
+
+    /** Many writers of tabs and bars quote nothing, so two stray quotes would make one cell of all between them. */
+    private static void requireNoSwallowedRow(List<@Nullable String> row, char separator) {
+        if (separator != '\t' && separator != '|') {
+            return;
+        }
+        for (String field : row) {
+            if (field != null
+                    && field.indexOf(separator) >= 0
+                    && (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
+                    && field.chars().filter(letter -> letter == separator).count() >= row.size() - 1) {
+                throw new BadValue("a cell opens with a quotation mark that closes on a later line, and seems to hold"
+                        + " other rows. If the mark is text, quote the cell and double the mark. Otherwise save the"
+                        + " file with commas.");
             }
         }
     }
@@ -80,7 +98,8 @@ final class CsvFile extends TextFile {
     private CsvLayout findLayout() {
         List<CsvLayout> layouts = new ArrayList<>();
         for (char separator : CsvLayout.SEPARATORS.toCharArray()) {
-            layouts.add(CsvLayout.of(separator, sample(separator, true, SAMPLE_ROWS), isColumn));
+            layouts.add(CsvLayout.of(separator, sample(separator, true, SAMPLE_ROWS), name -> find.apply(name)
+                    .isPresent()));
         }
         return Collections.max(layouts, CsvLayout.PLAUSIBILITY);
     }

@@ -6,6 +6,7 @@ import dev.ledgerline.rows.duck.Types;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class NumberText {
 
     /** How R and people write a round number. Spreadsheets write a capital E. */
     private static final Pattern ROUND_NUMBER = Pattern.compile("-?[1-9]e\\+?\\d\\d?");
+
+    /** Spreadsheets shorten numbers of twelve digits and more. */
+    private static final Pattern SPREADSHEET_EXPONENT = Pattern.compile("-?\\d(\\.\\d+)?E\\+(1[1-9]|[2-9]\\d)");
 
     private static final Pattern CODE_WITH_E = Pattern.compile("\\d+[eE]\\d+");
 
@@ -103,6 +107,18 @@ final class NumberText {
             throw BadValue.of(text, SHORTENED + TEXT_HINT);
         }
         return typed(text, plain, type);
+    }
+
+    /** The value of a JSON number. Programs write exponents too, so only a spreadsheet's way of shortening is refused. */
+    static Object parseJson(String text, DataType type) {
+        if (!Types.isFloating(type) && isShortenedJson(text)) {
+            throw BadValue.of(text, SHORTENED);
+        }
+        return typed(text, Objects.requireNonNull(DecimalMark.POINT.read(text)), type);
+    }
+
+    static boolean isShortenedJson(String text) {
+        return text.indexOf('+') > 0 && SPREADSHEET_EXPONENT.matcher(text).matches() && leavesDigitsOut(text);
     }
 
     private static void requireClearMark(String text, DecimalMark mark, boolean isWhole, Set<DecimalMark> inUse) {

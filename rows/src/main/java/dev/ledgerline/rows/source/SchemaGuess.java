@@ -7,10 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Chooses the columns of a new table: their names from the first text file, and their types from every row of all. */
 final class SchemaGuess implements Cells {
+    private static final Pattern NAME_OF_A_DATE = Pattern.compile(
+            "(?i:(?<![a-z])(date|datetime|timestamp|birthday|dob|eta)(?![a-z])|^day$|[_ ](at|on|day)$)|[a-z](Date|At)$");
+
     private final NumberText numbers;
     private final TimeText times;
     private final Map<String, Integer> positions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -39,6 +43,14 @@ final class SchemaGuess implements Cells {
         List<String> untyped = new ArrayList<>();
         for (int i = 0; i < names.size(); i++) {
             String name = names.get(i);
+            if (!chosen.containsKey(name)
+                    && schema.guesses.get(i).mayBeCountsOfDays()
+                    && NAME_OF_A_DATE.matcher(name).find()) {
+                throw LedgerlineException.badRequest(
+                        ("%s: the column '%s' seems to hold dates that a spreadsheet saved as"
+                                        + " numbers. Save them as dates, or pass --type '%s=double' or '%s=long' to keep numbers.")
+                                .formatted(first.path, name, name, name));
+            }
             DataType type = chosen.containsKey(name)
                     ? chosen.get(name)
                     : schema.guesses.get(i).type();

@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param select yields every column of the table, with its type and in its order
  * @param columns those that the files have; the others are null
+ * @param absences what each file lacks
  */
-public record Source(String select, List<Field> columns) {
+public record Source(String select, List<Field> columns, Absences absences) {
     private enum Format {
         PARQUET,
         JSON,
@@ -58,14 +59,15 @@ public record Source(String select, List<Field> columns) {
             if (format == Format.PARQUET) {
                 parquet.add(file);
             } else {
-                text.add(textFile(
-                        file, format, options, name -> find(table, name).isPresent()));
+                text.add(textFile(file, format, options, name -> find(table, name)));
             }
         }
         Set<Field> found = new HashSet<>();
+        Absences absences = new Absences(table);
         BiConsumer<Path, Collection<Field>> columnsSeen = (file, columns) -> {
             require(keys == null ? table.partitionColumns() : keys, file, columns);
             found.addAll(columns);
+            absences.see(file.toString(), columns);
         };
         List<String> selects = new ArrayList<>();
         if (!text.isEmpty()) {
@@ -82,7 +84,8 @@ public record Source(String select, List<Field> columns) {
         }
         return new Source(
                 String.join(" UNION ALL ", selects),
-                table.schema().stream().filter(found::contains).toList());
+                table.schema().stream().filter(found::contains).toList(),
+                absences);
     }
 
     private static String withMask(String select, TableDefinition table, List<Field> given) {
@@ -105,7 +108,7 @@ public record Source(String select, List<Field> columns) {
                 : SchemaGuess.of(
                         files.stream()
                                 .filter(text -> formatOf(text) != Format.PARQUET)
-                                .map(text -> textFile(text, formatOf(text), options, name -> false))
+                                .map(text -> textFile(text, formatOf(text), options, name -> Optional.empty()))
                                 .toList(),
                         chosen);
         if (columns.isEmpty()) {
@@ -132,7 +135,7 @@ public record Source(String select, List<Field> columns) {
         });
     }
 
-    private static String withoutGaps(String name) {
+    static String withoutGaps(String name) {
         return name.replace(" ", "").replace("_", "");
     }
 
@@ -150,8 +153,9 @@ public record Source(String select, List<Field> columns) {
         }
     }
 
-    private static TextFile textFile(Path file, Format format, TextOptions options, Predicate<String> isColumn) {
-        return format == Format.JSON ? new JsonFile(file, options) : new CsvFile(file, options, isColumn);
+    private static TextFile textFile(
+            Path file, Format format, TextOptions options, Function<String, Optional<Field>> find) {
+        return format == Format.JSON ? new JsonFile(file, options) : new CsvFile(file, options, find);
     }
 
     private static Format formatOf(Path file) {

@@ -1,5 +1,11 @@
 package dev.ledgerline.rows.source;
 
+import static org.apache.commons.io.ByteOrderMark.UTF_16BE;
+import static org.apache.commons.io.ByteOrderMark.UTF_16LE;
+import static org.apache.commons.io.ByteOrderMark.UTF_32BE;
+import static org.apache.commons.io.ByteOrderMark.UTF_32LE;
+import static org.apache.commons.io.ByteOrderMark.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -10,11 +16,14 @@ import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.BOMInputStream;
 
 /** A file of rows as text, which can be read any number of times. */
 abstract class TextFile {
@@ -23,6 +32,9 @@ abstract class TextFile {
 
     /** Where the row being read starts. */
     long line = 1;
+
+    /** How many rows with text the last reading passed over as titles. */
+    int titleRows;
 
     TextFile(Path path, TextOptions options) {
         this.path = path;
@@ -54,13 +66,33 @@ abstract class TextFile {
 
     final JsonParser open(JsonFactory format) throws IOException {
         InputStream bytes = new BufferedInputStream(Files.newInputStream(path), 1 << 16);
-        if (path.toString().toLowerCase(Locale.ROOT).endsWith(".gz")) {
-            bytes = new GZIPInputStream(bytes, 1 << 16);
+        try {
+            if (path.toString().toLowerCase(Locale.ROOT).endsWith(".gz")) {
+                // The JDK's reader takes any fault in a later member's header for the end of the file.
+                bytes = GzipCompressorInputStream.builder()
+                        .setInputStream(bytes)
+                        .setDecompressConcatenated(true)
+                        .get();
+            }
+            Charset encoding = options.encoding();
+            return encoding == null ? format.createParser(bytes) : format.createParser(decode(bytes, encoding));
+        } catch (IOException | BadValue e) {
+            bytes.close();
+            throw e;
         }
-        return options.encoding() == null
-                ? format.createParser(bytes)
-                : format.createParser(
-                        new InputStreamReader(bytes, options.encoding().newDecoder()));
+    }
+
+    private static Reader decode(InputStream bytes, Charset encoding) throws IOException {
+        BOMInputStream text = BOMInputStream.builder()
+                .setInputStream(bytes)
+                .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
+                .get();
+        String marked = text.getBOMCharsetName();
+        if (marked != null && !marked.startsWith(encoding.name())) {
+            throw new BadValue(
+                    "the byte order mark says %s, not %s. Leave --encoding out.".formatted(marked, encoding));
+        }
+        return new InputStreamReader(text, (marked == null ? encoding : Charset.forName(marked)).newDecoder());
     }
 
     private LedgerlineException refusal(String problem) {

@@ -18,12 +18,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Loads text files into a DuckDB table. One thread splits the text into cells; converting and appending them, which
  * cost several times as much, run on all cores in batches.
  */
 final class TextLoader implements Cells {
+    private static final Logger LOG = LoggerFactory.getLogger(TextLoader.class);
     private static final String ROW_NUMBER = "ledgerline$number";
 
     /** Roughly bytes of heap. */
@@ -93,6 +96,9 @@ final class TextLoader implements Cells {
                         new TextLoader(engine, table, loaded, jobs, file, new TextRows(file, table, keys), rows);
                 file.read(loader);
                 loader.submit();
+                if (file.titleRows > 0) {
+                    LOG.warn("{}: title rows skipped above the header: {}", file.path, file.titleRows);
+                }
                 rows = loader.rows;
                 columnsSeen.accept(
                         file.path,

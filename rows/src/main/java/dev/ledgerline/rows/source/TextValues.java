@@ -17,7 +17,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +61,7 @@ final class TextValues {
         String text = value.toString().strip();
         if (Types.isNumber(type)) {
             return value instanceof Cells.JsonNumber
-                    ? NumberText.typed(text, Objects.requireNonNull(DecimalMark.POINT.read(text)), type)
+                    ? NumberText.parseJson(text, type)
                     : numbers.parse(text, type, marksInUse);
         }
         if (Types.isTime(type)) {

@@ -1,7 +1,5 @@
 package dev.ledgerline.rows.source;
 
-import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.LedgerlineException;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -9,7 +7,6 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -35,14 +32,19 @@ final class TimeText {
             .map(TimeText::formatter)
             .toList();
 
-    /** Two letters between separators, which also take one digit. */
-    private static final Pattern PADDED_FIELD = Pattern.compile("(?<![A-Za-z])([dMHh])\\1(?![A-Za-z])");
+    private static final List<ChronoField> CLOCK_FIELDS =
+            Stream.of(ChronoField.values()).filter(ChronoField::isTimeBased).toList();
 
-    /** No two of its fields are equal, so a pattern that mistakes one for another cannot read it back. */
-    private static final ZonedDateTime PROBE = ZonedDateTime.of(2026, 11, 23, 17, 45, 0, 0, ZoneId.of("UTC"));
+    private final @Nullable DatePattern own;
 
-    private final @Nullable String pattern;
-    private final @Nullable DateTimeFormatter own;
+    /** A text in the right form that has no single meaning. The message continues a sentence about it. */
+    static final class Doubt extends DateTimeException {
+        private static final long serialVersionUID = 1;
+
+        Doubt(String message) {
+            super(message);
+        }
+    }
 
     /**
      * A date and time as written.
@@ -53,35 +55,20 @@ final class TimeText {
             LocalDateTime local, boolean hasClock, @Nullable ZoneOffset offset) {}
 
     TimeText(@Nullable String pattern) {
-        this.pattern = pattern;
-        own = pattern == null ? null : checkedFormatter(pattern);
-    }
-
-    private static DateTimeFormatter checkedFormatter(String pattern) {
-        try {
-            DateTimeFormatter format = formatter(PADDED_FIELD.matcher(pattern).replaceAll("$1"));
-            Moment back = parse(format.format(PROBE), format);
-            boolean mixesDays = pattern.contains("D") && pattern.contains("M");
-            if (back == null
-                    || mixesDays
-                    || !(back.hasClock() ? back.local() : back.local().with(PROBE.toLocalTime()))
-                            .equals(PROBE.toLocalDateTime())) {
-                throw new DateTimeException("It does not read back what it writes.");
-            }
-            return format;
-        } catch (IllegalArgumentException | DateTimeException e) {
-            throw new LedgerlineException(
-                    ErrorCode.BAD_REQUEST,
-                    "--date-format " + pattern + " does not describe a date. Letter case matters: dd is the day,"
-                            + " MM the month, yyyy the year, HH the hour and mm the minute, as in dd/MM/yyyy.",
-                    e);
-        }
+        own = pattern == null ? null : new DatePattern(pattern);
     }
 
     /** Says why {@link #parse} could not read the text. */
     BadValue refusal(String text) {
-        if (pattern != null) {
-            return BadValue.of(text, "is not a date in the --date-format " + pattern + "." + TextValues.NULL_HINT);
+        if (own != null) {
+            try {
+                own.parse(text);
+            } catch (DateTimeException e) {
+                if (e instanceof Doubt) {
+                    return BadValue.of(text, String.valueOf(e.getMessage()));
+                }
+            }
+            return BadValue.of(text, own.mismatch() + TextValues.NULL_HINT);
         }
         return BadValue.of(
                 text,
@@ -100,7 +87,7 @@ final class TimeText {
     @Nullable
     Moment parse(String text) {
         try {
-            Moment moment = own == null ? null : parse(text, own);
+            Moment moment = own == null ? null : own.parse(text);
             moment = moment != null ? moment : parseStandard(text);
             // Beside a pattern that may put the month first, 1.12.2026 no longer has one meaning.
             return moment != null || own != null ? moment : parse(text, DAY_FIRST);
@@ -127,7 +114,7 @@ final class TimeText {
         return null;
     }
 
-    private static @Nullable Moment parse(String text, DateTimeFormatter format) {
+    static @Nullable Moment parse(String text, DateTimeFormatter format) {
         if (format.parseUnresolved(text, new ParsePosition(0)) == null) {
             return null;
         }
@@ -135,13 +122,28 @@ final class TimeText {
         TemporalAccessor fields = format.parse(text, end);
         LocalDate date = LocalDate.from(fields);
         LocalTime time = fields.query(TemporalQueries.localTime());
-        if (time == null) {
-            return fields.isSupported(ChronoField.MINUTE_OF_HOUR) ? null : withClock(date, text, end.getIndex());
+        ZoneId zone = fields.query(TemporalQueries.zone());
+        if (time == null && CLOCK_FIELDS.stream().anyMatch(fields::isSupported)) {
+            return null; // They make no time of day, and would be dropped.
         }
-        ZoneOffset offset = fields.query(TemporalQueries.zone()) == null
-                ? null
-                : ZonedDateTime.from(fields).getOffset();
-        return end.getIndex() < text.length() ? null : new Moment(date.atTime(time), true, offset);
+        if (time == null && zone == null) {
+            return withClock(date, text, end.getIndex());
+        }
+        if (end.getIndex() < text.length()) {
+            return null;
+        }
+        LocalDateTime local = time == null ? date.atStartOfDay() : date.atTime(time);
+        ZoneOffset offset = fields.query(TemporalQueries.offset());
+        return new Moment(local, time != null, offset != null || zone == null ? offset : onlyOffset(zone, local));
+    }
+
+    private static ZoneOffset onlyOffset(ZoneId zone, LocalDateTime local) {
+        List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+        if (offsets.size() != 1) {
+            throw new Doubt("is %s when the clocks change in %s. Give its offset, such as +01:00."
+                    .formatted(offsets.isEmpty() ? "skipped" : "repeated", zone));
+        }
+        return offsets.get(0);
     }
 
     private static @Nullable Moment withClock(LocalDate date, String text, int start) {
@@ -174,10 +176,15 @@ final class TimeText {
     }
 
     private static DateTimeFormatter formatter(String pattern) {
-        return new DateTimeFormatterBuilder()
-                .parseCaseInsensitive()
-                .appendPattern(pattern)
-                .parseDefaulting(ChronoField.ERA, 1)
+        return formatter(builder().appendPattern(pattern));
+    }
+
+    static DateTimeFormatterBuilder builder() {
+        return new DateTimeFormatterBuilder().parseCaseInsensitive();
+    }
+
+    static DateTimeFormatter formatter(DateTimeFormatterBuilder fields) {
+        return fields.parseDefaulting(ChronoField.ERA, 1)
                 .toFormatter(Locale.US)
                 .withResolverStyle(ResolverStyle.STRICT);
     }

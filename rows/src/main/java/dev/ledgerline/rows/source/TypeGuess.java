@@ -54,6 +54,7 @@ final class TypeGuess {
     private boolean allLong = true;
     private boolean allDouble = true;
     private boolean allFinite = true;
+    private boolean allCountsOfDays = true;
     private long wholeDigits;
     private long fractionDigits;
 
@@ -116,6 +117,11 @@ final class TypeGuess {
             return hasClock ? Primitive.TIMESTAMP : Primitive.DATE;
         }
         return kinds.contains(Kind.BOOLEAN) ? Primitive.BOOLEAN : null;
+    }
+
+    /** Whether all values are numbers, and as a spreadsheet's count of days would lie between 1982 and 2064. */
+    boolean mayBeCountsOfDays() {
+        return allCountsOfDays && kinds.equals(EnumSet.of(Kind.NUMBER));
     }
 
     private @Nullable DataType structType() {
@@ -187,6 +193,7 @@ final class TypeGuess {
             kinds.add(Kind.NUMBER);
             allLong = false;
             allFinite = false;
+            allCountsOfDays = false;
             return;
         }
         double nearest = Double.parseDouble(text);
@@ -196,6 +203,7 @@ final class TypeGuess {
             return;
         }
         kinds.add(Kind.NUMBER);
+        allCountsOfDays &= nearest >= 30_000 && nearest < 60_000;
         BigDecimal number = new BigDecimal(text);
         allLong &= NumberText.isDigits(text) && number.unscaledValue().bitLength() < Long.SIZE;
         allDouble &= number.precision() <= MAX_DOUBLE_DIGITS && NumberText.survivesDouble(number, nearest);

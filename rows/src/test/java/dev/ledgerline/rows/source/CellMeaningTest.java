@@ -47,6 +47,16 @@ class CellMeaningTest {
             a double; b double | a,b~+5,1.5E+11               |        | (5.0, 150000000000.0)
             a long; b long     | a,b~007,+7                   | padded | (7, 7)
             a date; b date     | a,b~1.12.2026,2026-12-01     | MM.dd.yyyy | (2026-01-12, 2026-12-01)
+            a timestamp        | a~25/10/2026 02:30 CET       | dd/MM/yyyy HH:mm z | ('2026-10-25 01:30:00+00',)
+            a timestamp        | a~25/10/2026 02:30 cest      | dd/MM/yyyy HH:mm z | ('2026-10-25 00:30:00+00',)
+            a timestamp        | a~Wed Jul 01 12:00:00 MST 2026 | EEE MMM dd HH:mm:ss zzz yyyy | ('2026-07-01 19:00:00+00',)
+            a timestamp        | a~01/07/2026 12:00 GMT       | dd/MM/yyyy HH:mm z | ('2026-07-01 12:00:00+00',)
+            a timestamp        | a~01/07/2026 +02:00          | dd/MM/yyyy XXX | ('2026-06-30 22:00:00+00',)
+            a timestamp        | a~2026120108                 | yyyyMMddHH | ('2026-12-01 08:00:00+00',)
+            a date             | a~31/12/26                   | dd/MM/yy | (2026-12-31,)
+            a date; b date     | a,b~31/12/99,1/1/49          | dd/MM/yy{1950} | (1999-12-31, 2049-01-01)
+            a date             | a~990102                     | yy{1900}MMdd | (1999-01-02,)
+            a long; b long     | {"a":1E+3,"b":1.5e+12}       |        | (1000, 1500000000000)
             a timestamp        | a~1/12/2026 8:00 Europe/Oslo | dd/MM/yyyy HH:mm VV | ('2026-12-01 07:00:00+00',)
             """)
     void aCellHasItsOwnValue(String columns, String text, @Nullable String option, String row) throws IOException {
@@ -72,6 +82,15 @@ class CellMeaningTest {
             a long             | a~1.000                |       | --decimal-comma
             a double           | a~"1,2"                |       | only with --decimal-comma
             a double           | a~12.5                 | comma | is not a number with a decimal comma
+            a long             | {"a":1.23457E+11}      |       | may have lost digits
+            a date             | a~31/12/99             | dd/MM/yy | does not show its century
+            a date             | a~31/12/26             | d/M/y | does not show its century
+            a timestamp        | a~01/07/2026 12:00 BST | dd/MM/yyyy HH:mm z | needs an offset
+            a timestamp        | a~01/07/2026 12:00 IST | dd/MM/yyyy HH:mm z | needs an offset
+            a timestamp        | a~25/10/2026 02:30 Europe/Oslo | dd/MM/yyyy HH:mm VV | is repeated when the clocks change
+            a timestamp        | a~29/03/2026 02:30 Europe/Oslo | dd/MM/yyyy HH:mm VV | is skipped when the clocks change
+            a timestamp        | a~2026120108           | yyyyMMddhh | does not describe a date
+            a timestamp        | a~01/12/2026 08:12:30  | dd/MM/yyyy HH:MM:ss | does not describe a date
             a date             | a~01.12.2026           | MM.dd.yy | is not a date in the --date-format MM.dd.yy
             """)
     void aCellThatMayMeanSomethingElseIsRefused(String columns, String text, @Nullable String option, String message) {
@@ -97,6 +116,7 @@ class CellMeaningTest {
             a,b~12E3,1e3~12,7                | a string; b double
             a,b~+47,+1.5~49,-2               | a string; b double
             a,b~1E+00,1E+99999999999~2,3     | a double; b string
+            day,update~7,46357               | day long; update long
             a;b~1,5;1.5E+11~2;0.5            | a double; b double
             {"a":12E3,"b":null}~{"b":true}   | a double; b boolean
             """)
@@ -111,6 +131,7 @@ class CellMeaningTest {
             id,kg~1,NA               | --null
             kg~90 kg~1000 kg         | line 2: in the column 'kg', '90 kg' has a unit
             fee~$9.50                | has a unit
+            id,Ship Date~1,46357     | dates that a spreadsheet saved as numbers
             id~7~1.23457E+11         | may have lost digits
             {"id":1,"kg":null}       | no value that shows the type of 'kg'
             {"id":1,"kg":[]}         | no value that shows the type of 'kg'

@@ -1,0 +1,135 @@
+package dev.ledgerline.rows.source;
+
+import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.api.schema.Field;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the rows of a CSV file that are no data, which are titles and repeats of its header. Refuses those in doubt. */
+final class CsvHeader {
+    private static final String MARK = "\uFEFF";
+
+    /** More lines of text than this in a column of text are more likely its values. */
+    private static final int MOST_LONE_TITLES = 4;
+
+    private final List<String> names;
+    private final Set<String> nameSet;
+    private final long named;
+    private final List<Optional<Field>> columns;
+    private final TextOptions options;
+    private final TextValues values;
+    private int fullTitles;
+    private int loneTitles;
+
+    /** @param find gives the table's column of a name, if there is a table yet */
+    CsvHeader(List<@Nullable String> header, Function<String, Optional<Field>> find, TextOptions options) {
+        this.options = options;
+        names = namesIn(header);
+        nameSet = new HashSet<>(names);
+        named = CsvLayout.filled(header);
+        columns = header.stream()
+                .map(name -> name == null ? Optional.<Field>empty() : find.apply(name.strip()))
+                .toList();
+        values = new TextValues(
+                new NumberText(options), new TimeText(options.dateFormat()), Set.of(DecimalMark.values()));
+    }
+
+    /** Refuses a row above the header that may be data, as after sorting a file or joining two. */
+    void requireTitle(List<@Nullable String> row) {
+        long filled = CsvLayout.filled(row);
+        boolean isCrowded = filled > 2 && 2 * filled > columns.size();
+        if (isCrowded || (filled > 0 && row.size() >= names.size() && mayBeData(row, filled))) {
+            throw new BadValue(
+                    "this row lies above the header. Move the header to the top, or remove the row if it is a title.");
+        }
+    }
+
+    private boolean mayBeData(List<@Nullable String> row, long filled) {
+        if (filled >= named && ++fullTitles > 1) {
+            return true;
+        }
+        boolean isFirst = true;
+        for (int i = 0; i < row.size(); i++) {
+            String cell = row.get(i);
+            if (cell != null && !cell.isBlank()) {
+                if (!fits(cell, i)) {
+                    return false;
+                }
+                if (isFirst && (i > 0 || !isText(i))) {
+                    return true;
+                }
+                isFirst = false;
+            }
+        }
+        return filled > 1 || named == 1 || ++loneTitles > MOST_LONE_TITLES;
+    }
+
+    /** Whether a row repeats the header, as in files that were joined end to end. Each of those may have its mark. */
+    boolean isRepeatedBy(List<@Nullable String> row) {
+        String first = row.get(0);
+        boolean marked = first != null && first.startsWith(MARK);
+        if (!marked && !nameSet.contains(nameOf(first))) {
+            return false;
+        }
+        List<String> others = namesIn(row);
+        if (others.equals(names)) {
+            if (named == 1 && !marked && isText(0)) {
+                throw new BadValue("this row may be a value or a repeat of the header. Remove it, or give it as JSON.");
+            }
+            return true;
+        }
+        if (others.size() == names.size() && nameSet.equals(new HashSet<>(others))) {
+            throw new BadValue("this row is the header in another order. Give the rows under it a file of their own.");
+        }
+        if (marked) {
+            throw new BadValue("this row starts with a byte order mark, as another file does, but is not the header."
+                    + " Give each file separately.");
+        }
+        return false;
+    }
+
+    private boolean isText(int position) {
+        return columns.get(position)
+                .filter(column -> column.type() == Primitive.STRING)
+                .isPresent();
+    }
+
+    private boolean fits(String cell, int position) {
+        if (position >= columns.size() || columns.get(position).isEmpty()) {
+            return false;
+        }
+        try {
+            if (!cell.equals(options.nullText())) {
+                values.convert(cell, columns.get(position).orElseThrow().type());
+            }
+            return true;
+        } catch (BadValue e) {
+            return false;
+        }
+    }
+
+    /** Up to the last field that has one. */
+    private static List<String> namesIn(List<@Nullable String> row) {
+        List<String> names = new ArrayList<>();
+        row.forEach(field -> names.add(nameOf(field)));
+        while (!names.isEmpty() && names.get(names.size() - 1).isEmpty()) {
+            names.remove(names.size() - 1);
+        }
+        return names;
+    }
+
+    /** The parser leaves a field its quotes if a mark comes before them. */
+    private static String nameOf(@Nullable String field) {
+        if (field == null) {
+            return "";
+        }
+        String name = field.startsWith(MARK) ? field.substring(1).replace("\"", "") : field;
+        return Source.withoutGaps(name).toLowerCase(Locale.ROOT);
+    }
+}

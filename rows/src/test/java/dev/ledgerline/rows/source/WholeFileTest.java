@@ -1,0 +1,116 @@
+package dev.ledgerline.rows.source;
+
+import static dev.ledgerline.rows.Schemas.rows;
+import static dev.ledgerline.rows.Schemas.table;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.rows.duck.Engine;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every row of a file is read, and nothing else. In the tables, ~ starts a line, → is a tab and ^ a byte order mark. */
+class WholeFileTest {
+    @AutoClose
+    private final Engine engine = Engine.open();
+
+    @TempDir
+    private Path folder;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a long; b string   | Shipments, December~a,b~1,x~2,y
+            a long; b string   | Exported,2026-12-01~~a,b~1,x~2,y
+            a string; b string | Shipments,~Depot 7,~,~a,b~1,x~2,y
+            a string; b string | ^a,b~1,x~^a,b~2,y
+            a string; b string | ^"a","b"~1,x~^"A","B"~2,y
+            a string; b string | a→b~1→"x"~2→y
+            """)
+    void titlesAndRepeatedHeadersAreSkipped(String columns, String text) throws IOException {
+        assertThat(read(columns, file(text), TextOptions.DEFAULTS)).containsExactly("(1, x)", "(2, y)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a long; b string                 | 1,x~a,b~2,y              | line 1: this row lies above the header
+            a long                           | 1~a                      | above the header
+            a string                         | MSKU1~a                  | above the header
+            a string; b string               | MSKU1,x~a,b              | above the header
+            a long; b long; c long; d long   | 1,,,~a,b,c,d             | above the header
+            a date; b string                 | 1/2/26,x~2/2/26,y~a,b    | above the header
+            a string; b string               | A,~B,~C,~D,~E,~a,b       | above the header
+            a string; b string               | a,b~1,x~b,a~y,2          | the header in another order
+            a string; b string               | a,b~1,x~^2,y             | starts with a byte order mark
+            a string                         | a~x~a~y                  | a value or a repeat of the header
+            a long; b string; c long         | a→b→c~1→"Big→1~2→7"→1    | line 2: a cell opens with a quotation mark
+            a long; b string                 | a→b~1→"~2→nut~3→"        | seems to hold other rows
+            """)
+    void aRowThatMayBeMisplacedIsRefused(String columns, String text, String message) {
+        assertThatThrownBy(() -> read(columns, file(text), TextOptions.DEFAULTS))
+                .hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UTF-8,UTF-8", "UTF-16LE,UTF-16LE", "UTF-16LE,UTF-16", "UTF-32LE,UTF-32LE"})
+    void aMarkIsNoDataWhenTheEncodingIsNamed(Charset saved, Charset named) throws IOException {
+        Path file = Files.writeString(folder.resolve("marked.csv"), "\uFEFFa\nMalmö\n", saved);
+
+        assertThat(read("a string", file, new TextOptions(named, null, false, null)))
+                .containsExactly("(Malmö,)");
+        assertThatThrownBy(() -> read("a string", file, new TextOptions(ISO_8859_1, null, false, null)))
+                .hasMessageContaining("the byte order mark says " + saved);
+    }
+
+    @Test
+    void aGzipFileIsReadToItsLastMemberOrRefused() throws IOException {
+        ByteArrayOutputStream members = new ByteArrayOutputStream();
+        gzip("a\n1\n", members);
+        int second = members.size();
+        gzip("2\n", members);
+        byte[] whole = members.toByteArray();
+        assertThat(readGzip(whole)).containsExactly("(1,)", "(2,)");
+
+        for (int length = second + 1; length < whole.length; length++) {
+            byte[] cut = Arrays.copyOf(whole, length);
+            assertThatThrownBy(() -> readGzip(cut)).isInstanceOf(LedgerlineException.class);
+        }
+        whole[second] = 0;
+        assertThatThrownBy(() -> readGzip(whole)).isInstanceOf(LedgerlineException.class);
+    }
+
+    private static void gzip(String text, ByteArrayOutputStream into) throws IOException {
+        try (GZIPOutputStream member = new GZIPOutputStream(into)) {
+            member.write(text.getBytes(UTF_8));
+        }
+    }
+
+    private List<String> readGzip(byte[] bytes) throws IOException {
+        return read("a long", Files.write(folder.resolve("a.csv.gz"), bytes), TextOptions.DEFAULTS);
+    }
+
+    private List<String> read(String columns, Path file, TextOptions options) {
+        return rows(
+                engine,
+                Source.read(engine, table(columns), List.of(file), options).select());
+    }
+
+    private Path file(String text) throws IOException {
+        return Files.writeString(
+                folder.resolve("input"),
+                text.replace('~', '\n').replace('→', '\t').replace('^', '\uFEFF'));
+    }
+}
