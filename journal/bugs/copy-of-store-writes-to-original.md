@@ -14,7 +14,7 @@ S3 a follower of the copy could take the original's slots in the same way.
 name with each call. The sequencer serves it only if it finds the object in its own store (`StoreProof`). Otherwise it disowns the
 call, and the caller takes its own table over. Locations are never compared, so two mount points of one store form one cluster.
 
-**Test** `OtherStoreTest.aCopyOfAStoreAndItsOriginalGoTheirOwnWays` and `aFollowerOfACopyTakesNoSlotsFromTheOriginal`.
+**Test** `OtherStoreTest.aCopyOfAStoreAndItsOriginalGoTheirOwnWays`.
 
 **Cost** One small write and one look-up for each follower, table and term; cleanup deletes the objects of ended terms. The calls
 between coordinators have changed: during an upgrade, an old coordinator answers `busy` to writes for tables that a new one

@@ -1,5 +1,8 @@
 package dev.ledgerline.core.checkpoint;
 
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.replay.Relayout;
@@ -45,6 +48,7 @@ public final class Checkpointer {
     private final Storage storage;
     private final LongSupplier maxTailBytes;
     private final Lock working;
+    private final SkippedRoots skipped;
     private final TailGauge headTail = new TailGauge();
     private final TailGauge draftTail = new TailGauge();
 
@@ -73,6 +77,7 @@ public final class Checkpointer {
         this.storage = table.storage();
         this.maxTailBytes = maxTailBytes;
         this.working = storage.platform().newLock();
+        this.skipped = new SkippedRoots(table, this::tailBytesForLargeCommits);
         this.pipeline = new CheckpointPipeline(table, previews);
     }
 
@@ -115,11 +120,12 @@ public final class Checkpointer {
 
     /** Does the oldest piece of work that is due. Returns whether there was one. */
     public boolean runDue() {
+        boolean madeUp = skipped.writeOldest();
         if (!isDue(table.head().peek())) {
-            return false;
+            return madeUp;
         }
         LockWaits.await(working, ACTIVITY);
-        return stepAndUnlock(this::isDue);
+        return stepAndUnlock(this::isDue) || madeUp;
     }
 
     /** Slows a committer of {@code inlineBytes} down, by having it do or await the checkpoints that have fallen behind. */
@@ -131,13 +137,28 @@ public final class Checkpointer {
         while (needed.test(table.head().peek())) {
             try (Trace.Span unused = Trace.enter(Phase.CHECKPOINT)) {
                 if (working.tryLock()) {
-                    stepAndUnlock(needed);
+                    stepForCommit(needed);
                     sinceNanos = platform.nanoTime();
                 } else {
                     LockWaits.requirePatience(platform.nanoTime() - sinceNanos, ACTIVITY);
                     platform.sleep(POLL);
                 }
             }
+        }
+    }
+
+    /** This machine's disk is not the commit's fault. As with trouble with the store, a coordinator that asked takes over. */
+    private void stepForCommit(Predicate<TableState> needed) {
+        try {
+            stepAndUnlock(needed);
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.SPILL_CAP_EXCEEDED) {
+                throw e;
+            }
+            throw new StoreException(
+                    "The sequencer cannot write the checkpoints that commits wait for. Try another coordinator. "
+                            + e.detail(),
+                    e);
         }
     }
 
@@ -169,15 +190,17 @@ public final class Checkpointer {
         }
     }
 
-    /** Writes a checkpoint if the root that the log names as the newest has been deleted. */
+    /** Writes a checkpoint if the root that the log names as the newest has been deleted or damaged. */
     public void replaceLostRoot() {
         TableState state = table.head().peek();
         RootName root = Roots.newestOf(state);
-        if (root != null
-                && state.exists()
-                && table.head().leads(state)
-                && !table.roots().exists(root)) {
-            LOG.warn("The root {} of {} is missing. Writing a checkpoint.", root.objectName(), table.name());
+        if (root == null || !state.exists() || !table.head().leads(state)) {
+            return;
+        }
+        try {
+            table.roots().readStored(root);
+        } catch (CorruptException e) {
+            LOG.warn("{} Writing a checkpoint of {}.", e.detail(), table.name());
             checkpointNow();
         }
     }
@@ -208,8 +231,11 @@ public final class Checkpointer {
                     List.of(Relayout.foldingTail(storage, head, head.slot())),
                     CheckpointPipeline.sameTableAs(head).and(draft -> !draft.isCheckpointDue()));
         } else if (!pipeline.writeDue()) {
-            // A predecessor may have folded the due version's tail and crashed. A later version does as well.
-            pipeline.write(table.head().peek());
+            // A predecessor may have folded the due version's tail and crashed. Commits need only a later root.
+            TableState newest = table.head().peek();
+            if (pipeline.write(newest)) {
+                skipped.passedOverBy(newest);
+            }
         }
     }
 

@@ -60,7 +60,11 @@ public final class Cleaner {
             return;
         }
         sampleHorizon(state);
-        Witnesses.keepOnly(table.storage(), Objects.requireNonNull(state.sequencer()));
+        Entry.Fence term = Objects.requireNonNull(state.sequencer());
+        Witnesses.keepOnly(table.storage(), term);
+        if (term.marked()) {
+            table.log().deleteMarkersBut(term.term());
+        }
         Cleanup before = state.upkeep().cleanup();
         FloorCheck check = new FloorCheck(table, state);
         Optional<RootName> floor = (state.exists() ? expiredRoots(state) : rootOfDroppedTable(state).stream())

@@ -339,6 +339,14 @@ public final class Log {
         for (long slot = last.lastConfirmed() + 1; slot <= last.number(); slot++) {
             store.makeDurable(nameOf(slot));
         }
+        if (!store.isRemote()) {
+            // A file server that restarted before the sync has taken the link back, and the sync says nothing of that.
+            Slot stored = Envelope.SLOT.read(store, nameOf(last.number()), Slot.class);
+            if (stored == null || stored.term() != last.term()) {
+                forget(last.lastConfirmed() + 1, last.number());
+                throw CorruptException.missing(nameOf(last.number()));
+            }
+        }
     }
 
     /**
@@ -356,6 +364,16 @@ public final class Log {
 
     public void deleteMarker(long term) {
         IoClass.LOG.run(() -> store.delete(List.of(markerOf(term))));
+    }
+
+    /** Deletes what crashed takeovers have left. A marker that is deleted too soon costs only a new term. */
+    public void deleteMarkersBut(long term) {
+        List<String> others = store.list(MARKERS, "", LISTED_SLOTS).stream()
+                .filter(name -> !name.equals(markerOf(term)))
+                .toList();
+        if (!others.isEmpty()) {
+            store.delete(others);
+        }
     }
 
     private static String markerOf(long term) {

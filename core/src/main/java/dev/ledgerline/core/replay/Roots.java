@@ -88,10 +88,6 @@ public final class Roots {
         return root;
     }
 
-    public boolean exists(RootName name) {
-        return store.size(name.objectName()) >= 0;
-    }
-
     public void makeDurable(RootName name) {
         store.makeDurable(name.objectName());
     }

@@ -43,6 +43,8 @@ public final class Head {
     /** How often a reading of the log also looks for lost slots beyond the next, and for a removed folder. */
     private static final Duration SURVEY_EVERY = Duration.ofSeconds(1);
 
+    private static final int CACHED_AHEAD = 1000;
+
     private final Storage storage;
     private final Platform platform;
     private final Log log;
@@ -100,7 +102,7 @@ public final class Head {
             Marker.Proof proof = marker.beginProof(term);
             try {
                 long last =
-                        leads(known) ? lastSlot.get() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
+                        leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
                 TableState likely = peek();
                 if (last >= 0 && likely.slot() >= last) {
                     Supplier<T> outcome = outcomeOf(work, likely);
@@ -113,6 +115,11 @@ public final class Head {
             }
         }
         return work.apply(probe());
+    }
+
+    private long ownWord() {
+        Sequencer own = leadership.sequencer();
+        return own != null && own.knowsEnd() ? lastSlot.get() : -1;
     }
 
     private static <T> Supplier<T> outcomeOf(Function<TableState, T> work, TableState state) {
@@ -317,6 +324,8 @@ public final class Head {
             boolean isOwnEnd = own != null && known.isSequencedBy(own.term()) && own.hasSentNothingAfter(next);
             return isOwnEnd || log.floor() <= known.slot() ? next : null;
         } catch (CorruptException e) {
+            // What was read ahead may be a slot that the store has taken back since.
+            log.forget(known.slot() + 1, known.slot() + CACHED_AHEAD);
             if (log.floor() <= known.slot()) {
                 LOG.warn("{} Loading {} again.", e.detail(), storage.store().location());
             }
@@ -362,7 +371,8 @@ public final class Head {
             if (isCoordinator || !e.isDenied()) {
                 throw e;
             }
-            LOG.debug("Reading a version that coordinators may serve only later: {}", e.detail());
+            // By then the sequencer has confirmed the slot, or gives no word. The rest allows for clocks' rates.
+            platform.sleep(Sequencer.WORD_LASTS.plus(QUIET));
         }
     }
 

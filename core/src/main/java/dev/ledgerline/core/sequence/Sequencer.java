@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * proposals answered, so no answer rests on a draft whose earlier slots never land.
  */
 public final class Sequencer {
+    /** For how long after sending a slot a sequencer may still tell readers that the log ends before it. */
+    static final Duration WORD_LASTS = Duration.ofSeconds(1);
+
     private static final int PREPARATIONS = 6;
 
     /** Slots that are not full are spread over the time of one write, or they would all leave together and then none. */
@@ -95,6 +98,12 @@ public final class Sequencer {
 
     synchronized boolean hasSentNothingAfter(TableState state) {
         return state.isSequencedBy(term()) && state.slot() >= lastSent;
+    }
+
+    /** False once a slot has been in flight for so long that a reader who cannot delete the marker may have served it. */
+    synchronized boolean knowsEnd() {
+        Flight oldest = flights.peek();
+        return oldest == null || platform.nanoTime() - oldest.sentNanos < WORD_LASTS.toNanos();
     }
 
     synchronized boolean hasBeenStuckFor(Duration period) {

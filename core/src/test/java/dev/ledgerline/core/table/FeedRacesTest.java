@@ -278,6 +278,24 @@ class FeedRacesTest {
         sequencer.assertCurrent();
     }
 
+    @Test
+    void aSlotThatACommandWithoutTheRightToDeleteServedIsNeverTakenBack() {
+        Cluster.Node command = cluster.start();
+        command.store.onEveryStep(FeedRacesTest::denyDeletes);
+
+        assertNeverTakenBack(command::version);
+    }
+
+    @Test
+    void cleanupDeletesTheMarkerOfATakeoverThatCrashed() {
+        List<String> inForce = cluster.objects("terms/");
+        follower.table().log().log().createMarker(7);
+
+        sequencer.ledger.clean();
+
+        assertThat(cluster.objects("terms/")).hasSize(1).isEqualTo(inForce);
+    }
+
     private static void denyDeletes(StoreStep step) {
         if (step.kind() == Kind.DELETE) {
             throw new StoreException("Access Denied (Service: S3, Status Code: 403)");

@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.log.Entry;
@@ -139,6 +140,24 @@ class LostObjectsTest {
             b.assertCurrent();
             b.append(1);
             cluster.assertDurable();
+        }
+    }
+
+    @Test
+    void aSlotThatAFileServerTakesBackBeforeItIsSyncedIsNotServed() {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node a = cluster.start("a");
+            a.append(1);
+            Node reader = cluster.start();
+            reader.assertCurrent();
+            // Its writer died without an answer.
+            a.send(Edit.add("unsynced", 1), CommitOptions.NONE);
+            reader.pauseAt(Kind.SYNC.of("log/"), () -> loseNext(cluster, reader, 1));
+
+            reader.assertCurrent();
+
+            cluster.start().append(2);
+            reader.assertCurrent();
         }
     }
 

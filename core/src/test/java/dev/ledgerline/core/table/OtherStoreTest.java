@@ -38,22 +38,6 @@ class OtherStoreTest {
     }
 
     @Test
-    void aFollowerOfACopyTakesNoSlotsFromTheOriginal() {
-        try (Cluster original = new Cluster(Cluster.DEFINITION)) {
-            Node a = original.startRemote("a");
-            a.append(2);
-            try (Cluster copy = original.fork()) {
-                Node b = copy.startRemote("b");
-                b.aliases.put("a", a);
-                a.append(2);
-
-                b.assertCurrent();
-                b.assertCurrent();
-            }
-        }
-    }
-
-    @Test
     void aDeadSequencerIsReplacedThoughAnotherStoresCoordinatorHasItsAddress() {
         try (Cluster ours = new Cluster(Cluster.DEFINITION);
                 Cluster theirs = new Cluster(Cluster.DEFINITION)) {

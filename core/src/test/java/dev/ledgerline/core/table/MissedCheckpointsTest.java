@@ -1,0 +1,91 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.table.Cluster.Node;
+import dev.ledgerline.core.table.Model.Edit;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Checkpoints that one sequencer could not write, or that did not last, are written all the same. */
+class MissedCheckpointsTest {
+    @Test
+    void aSuccessorWritesTheRootsThatWereUnderWay() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Node a = cluster.start();
+            a.append(3);
+            a.store.failAlways(Kind.CREATE.of("checkpoints/"));
+            commit(cluster, a, 10);
+            a.ledger.checkpointDue();
+
+            Node b = cluster.start();
+            commit(cluster, b, 1);
+            while (b.ledger.checkpointDue()) {
+                b.assertCurrent();
+            }
+
+            assertThat(rootVersions(b)).contains(3L, 6L, 9L, 12L);
+            Node fresh = cluster.start();
+            for (long version = 0; version <= cluster.model.version(); version++) {
+                assertThat(fresh.files(At.version(version))).isEqualTo(cluster.model.at(version));
+            }
+            cluster.assertDurable();
+            b.outliveRetention();
+            cluster.assertDurable();
+        }
+    }
+
+    @Test
+    void aSequencerWhoseLocalDiskFailsIsReplaced() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Node sick = cluster.start("sick");
+            Node well = cluster.start("well");
+            sick.append(1);
+            sick.store.onEveryStep(step -> {
+                if (Kind.CREATE.of("runs/").test(step)) {
+                    throw new LedgerlineException(ErrorCode.SPILL_CAP_EXCEEDED, "Could not spill.");
+                }
+            });
+            assertRefused(ErrorCode.BUSY, () -> commit(cluster, sick, 60)).hasMessageContaining("Could not spill");
+
+            commit(cluster, well, 60);
+
+            assertThat(well.table().log().head().peek().sequencerAddress()).isEqualTo("well");
+            cluster.assertDurable();
+        }
+    }
+
+    @Test
+    void aDamagedNewestRootIsReplaced() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Node node = cluster.start();
+            node.append(7);
+            cluster.objects("checkpoints/")
+                    .forEach(root -> cluster.store.objects().damage(root, bytes -> Arrays.copyOf(bytes, 20)));
+
+            node.ledger.clean();
+
+            RootName newest =
+                    node.table().log().roots().newestFirst().findFirst().orElseThrow();
+            assertThat(node.table().log().roots().readStored(newest).version()).isEqualTo(7);
+        }
+    }
+
+    /** Leaves the checkpoints to others. */
+    private static void commit(Cluster cluster, Node node, int commits) {
+        for (int i = 0; i < commits; i++) {
+            node.commit(Edit.add("more-" + cluster.model.version(), 1));
+        }
+    }
+
+    private static List<Long> rootVersions(Node node) {
+        return node.table().log().roots().newestFirst().map(RootName::version).toList();
+    }
+}
