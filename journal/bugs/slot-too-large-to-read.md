@@ -19,3 +19,6 @@ pieces, with its definitions sharing their columns.
 
 **Cost** The sequencer encodes and decodes each entry once more, in its turn. An oversized slot is read twice and never cached,
 and `inspect` does not print it. No format change.
+
+**Tried and failed** At first such a table opened again only in a directory. On S3 the SDK wraps the refusal twice, so it came
+out as `busy`. `S3StoreTest.anObjectThatIsTooLargeToReadWholeIsNotTakenForTroubleWithTheStore` shows that.

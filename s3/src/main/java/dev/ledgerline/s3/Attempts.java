@@ -79,9 +79,11 @@ final class Attempts {
     }
 
     private void prepareRetry(RuntimeException failure, boolean isLate) {
-        // The SDK wraps what a body's reader throws.
-        if (failure.getCause() instanceof LedgerlineException own) {
-            throw own;
+        // The SDK wraps what a body's reader throws, once or twice.
+        for (Throwable cause = failure.getCause(); cause != null; cause = cause.getCause()) {
+            if (cause instanceof LedgerlineException own) {
+                throw own;
+            }
         }
         // At the deadline the SDK aborts its HTTP client, which then throws almost anything if it was waiting for a
         // pooled connection or connecting. The server's own answer keeps its meaning, however late it comes.

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import software.amazon.awssdk.http.Abortable;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 
 /**
@@ -33,6 +34,13 @@ record Body(InputStream stream, long length, long objectBytes) {
             throw new IOException("the server did not send the range that was asked for");
         }
         return new Body(stream, expected, objectBytes);
+    }
+
+    /** Drops the connection. Closing the stream would fetch all that is left. */
+    void abort() {
+        if (stream instanceof Abortable connection) {
+            connection.abort();
+        }
     }
 
     /** Reads the next {@code count} bytes, and returns that count. */

@@ -65,6 +65,7 @@ final class S3Store implements Store {
     public byte @Nullable [] read(String name) {
         Body.Reader<byte[]> whole = body -> {
             if (body.length() > LARGEST_WHOLE_READ_BYTES) {
+                body.abort();
                 throw CorruptException.oversized(name, body.length());
             }
             byte[] content = new byte[(int) body.length()];

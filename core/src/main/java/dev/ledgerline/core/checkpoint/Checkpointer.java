@@ -1,7 +1,5 @@
 package dev.ledgerline.core.checkpoint;
 
-import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
@@ -17,6 +15,8 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Upkeep;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -69,7 +69,10 @@ public final class Feed {
      */
     public byte[] answer(Question question) {
         Sequencer sequencer = table.leadership().sequencer();
-        if (sequencer == null || sequencer.term() != question.term() || !isFromThisStore(question) || !sequencer.knowsEnd()) {
+        if (sequencer == null
+                || sequencer.term() != question.term()
+                || !isFromThisStore(question)
+                || !sequencer.knowsEnd()) {
             return new byte[0];
         }
         RecentSlots recent = sequencer.recent();

@@ -101,8 +101,7 @@ public final class Head {
         if (term != null && marker.isInForce(term)) {
             Marker.Proof proof = marker.beginProof(term);
             try {
-                long last =
-                        leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
+                long last = leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
                 TableState likely = peek();
                 if (last >= 0 && likely.slot() >= last) {
                     Supplier<T> outcome = outcomeOf(work, likely);

@@ -3,13 +3,13 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
