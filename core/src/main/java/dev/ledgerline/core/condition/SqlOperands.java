@@ -83,10 +83,9 @@ final class SqlOperands {
             return Literals.number(node.toString());
         } else if (node instanceof StringValue && node.toString().startsWith("'")) {
             return SqlTokens.unquote(node.toString());
-        } else if (node instanceof HexValue hex
-                && hex.getValue().matches("[xX]'\\p{XDigit}*+'")
-                && hex.getDigits().length() % 2 == 0) {
-            return HexFormat.of().parseHex(hex.getDigits());
+        } else if (node instanceof HexValue hex && hex.getValue().matches("[xX]'(?:\\p{XDigit}{2})*+' *")) {
+            // The parser's token takes in the spaces that follow it.
+            return HexFormat.of().parseHex(hex.getValue(), 2, hex.getValue().lastIndexOf('\''));
         } else if (node instanceof DateTimeLiteralExpression time) {
             return typed(time.getType().name(), SqlTokens.unquote(time.getValue()));
         } else if (node instanceof CastExpression cast

@@ -72,6 +72,12 @@ class PruningRulesTest {
             string    | "abcdefghijklmnopqrstuvwxyz0123456" | "abcdefghijklmnopqrstuvwxyz012345" | x = 'z' | false
             string    | "abcdefghijklmnopqrstuvwxyz012345"  | "abcdefghijklmnopqrstuvwxyz01234"  | x = 'z' | true
             binary    | "ab"             | "ab"             | x = X'6162'                     | true
+            binary    | "ab"             | "ab"             | x = X'61' OR x = X'6162'        | true
+            binary    | "ab"             | "ab"             | x = X'61' OR x = X''            | false
+            binary    | "ab"             | "ab"             | X'6162'  = x                    | true
+            binary    | "ab"             | "ab"             | x IN ( X'61' , x'6162' )        | true
+            binary    | "ab"             | "ab"             | x BETWEEN X'' AND X'61'         | false
+            binary    | "ab"             | "ab"             | x = X'61'\tOR x = X'6162'       | true
             binary    | "ab"             | "ab"             | x >= X'6162ff01'                | false
             binary    | "a" | "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa" | x = X'6161616161616161616161616161616161616161616161616161616161616161ff01' | true
             binary    | "a" | "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa" | x > X'6161616161616161616161616161616161616161616161616161616161616161ff'   | true
