@@ -12,12 +12,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Refuses an NFS mount whose caches would hide another machine's commits. By default a Linux client remembers "no such
- * file" for up to a minute, so a coordinator that probes for the next log slot would believe itself current. No test on
- * one machine can show that, so the mount's options are checked instead.
+ * Refuses a mount whose caches would hide another machine's commits. By default a Linux client remembers "no such
+ * file" for up to a minute on NFS and for a second on SMB, so a coordinator that probes for the next log slot would
+ * believe itself current. No test on one machine can show that, so the mount's options are checked instead.
  */
 final class Mounts {
     private static final Path TABLE = Path.of("/proc/self/mounts");
+    private static final Path SMB_CACHE = Path.of("/proc/fs/cifs/LookupCacheEnabled");
     private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
     /** @param point with a closing slash */
@@ -28,12 +29,14 @@ final class Mounts {
     /** Checks nothing on systems other than Linux. */
     static void requireCoherent(Path root) throws IOException {
         if (Files.isReadable(TABLE)) {
-            requireCoherent(root, new String(Files.readAllBytes(TABLE), UTF_8));
+            boolean smbCachesAbsence =
+                    !Files.isReadable(SMB_CACHE) || !read(SMB_CACHE).startsWith("0");
+            requireCoherent(root, read(TABLE), smbCachesAbsence);
         }
     }
 
     /** Checks the mount that holds the root, and those inside it. */
-    static void requireCoherent(Path root, String table) {
+    static void requireCoherent(Path root, String table, boolean smbCachesAbsence) {
         String folder = withSlash(root.toString());
         List<Mount> visible = new ArrayList<>();
         Mount holder = new Mount("", "", List.of());
@@ -47,10 +50,19 @@ final class Mounts {
             }
         }
         visible.add(holder);
-        visible.forEach(mount -> check(root, mount));
+        visible.forEach(mount -> check(root, mount, smbCachesAbsence));
     }
 
-    private static void check(Path root, Mount mount) {
+    private static String read(Path file) throws IOException {
+        return new String(Files.readAllBytes(file), UTF_8);
+    }
+
+    private static void check(Path root, Mount mount, boolean smbCachesAbsence) {
+        if (smbCachesAbsence && List.of("cifs", "smb3").contains(mount.type())) {
+            throw LedgerlineException.badRequest(("The store %s is on the SMB mount %s, whose cache can hide commits"
+                            + " made on other machines. Write 0 to %s.")
+                    .formatted(root, mount.point(), SMB_CACHE));
+        }
         List<String> options = mount.options();
         boolean asksAgainForAbsent = options.contains("lookupcache=pos") || options.contains("lookupcache=none");
         boolean trustsCacheOnOpen = options.contains("nocto") || options.contains("softreval");
