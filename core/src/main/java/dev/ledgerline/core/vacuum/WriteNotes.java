@@ -3,10 +3,12 @@ package dev.ledgerline.core.vacuum;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.action.PathRules;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,12 +75,24 @@ public final class WriteNotes {
         byte[] json = folder.read(name);
         try {
             Note note = json == null ? null : Json.mapper().readValue(json, Note.class);
-            return note != null && tableId.equals(note.tableId) && note.paths != null ? note.paths : List.of();
+            return note != null && tableId.equals(note.tableId) && note.paths != null ? note.paths.stream().filter(WriteNotes::couldBeCommitted).toList() : List.of();
         } catch (IOException damaged) {
             throw new LedgerlineException(
                     ErrorCode.CORRUPT,
                     "The note " + folder.location() + "/" + name + " is damaged. Delete it: no version needs it.",
                     damaged);
+        }
+    }
+
+    /** The log takes no claim on any other path, so such a one would fail every vacuum. */
+    private static boolean couldBeCommitted(String path) {
+        byte[] utf8 = path.getBytes(StandardCharsets.UTF_8);
+        try {
+            PathRules.check(utf8, utf8.length);
+            return true;
+        } catch (LedgerlineException refused) {
+            LOG.warn("Vacuum passes over a noted file: {}", refused.detail());
+            return false;
         }
     }
 

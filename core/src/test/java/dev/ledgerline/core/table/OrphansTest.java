@@ -49,6 +49,17 @@ class OrphansTest {
     }
 
     @Test
+    void aNotedPathThatNoCommitCouldNameStopsNoVacuum() {
+        note(tableId, List.of("day=" + "x".repeat(1024) + "/part", "../outside", "a//b", "", "_ledgerline/x"));
+        noteAndStore("orphan");
+        outwaitTheWriter();
+
+        assertThat(deletedBy(vacuum, true)).containsExactly("orphan");
+        assertThat(deletedBy(vacuum, false)).containsExactly("orphan");
+        assertThat(folder.list("", "_ledgerline/~", 10)).isEmpty();
+    }
+
+    @Test
     void theFilesOfAWriterThatDiedAfterItsCommitStayWhileAnyVersionListsThem() {
         noteAndStore("live", "removed");
         writer.commit(Edit.add("live", 1));
