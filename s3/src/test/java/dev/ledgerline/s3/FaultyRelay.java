@@ -17,8 +17,16 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** Stands between a client and the test's S3 server, and does to each request what the script says next. */
 final class FaultyRelay implements AutoCloseable {
@@ -46,6 +54,20 @@ final class FaultyRelay implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Queue<Fault> script = new ConcurrentLinkedQueue<>();
     private final List<String> requests = new CopyOnWriteArrayList<>();
+    private final Semaphore stalls = new Semaphore(0);
+    private final ScheduledExecutorService deadlines = new ScheduledThreadPoolExecutor(1) {
+        @Override
+        public ScheduledFuture<?> schedule(Runnable timeOut, long delay, TimeUnit unit) {
+            AtomicBoolean fired = new AtomicBoolean();
+            Runnable ifStalled = () -> {
+                if (!fired.get() && stalls.tryAcquire()) {
+                    fired.set(true);
+                    timeOut.run();
+                }
+            };
+            return scheduleWithFixedDelay(ifStalled, unit.toMillis(delay), 10, TimeUnit.MILLISECONDS);
+        }
+    };
     private final int serverPort;
 
     FaultyRelay(S3Server server) throws IOException {
@@ -67,6 +89,18 @@ final class FaultyRelay implements AutoCloseable {
         return URI.create("http://127.0.0.1:" + listener.getLocalPort());
     }
 
+    /**
+     * The product's client, except that an attempt's deadline waits until this relay has left a request unanswered. So a
+     * slow machine causes no attempt that the script does not know of.
+     */
+    S3Client newClient() {
+        S3ClientBuilder builder = S3Server.builderFor(endpoint());
+        return builder.overrideConfiguration(builder.overrideConfiguration().toBuilder()
+                        .scheduledExecutorService(deadlines)
+                        .build())
+                .build();
+    }
+
     /** Requests beyond the script pass. */
     void script(Fault... faults) {
         script.addAll(List.of(faults));
@@ -81,6 +115,7 @@ final class FaultyRelay implements AutoCloseable {
     public void close() throws IOException {
         listener.close();
         threads.shutdownNow();
+        deadlines.shutdownNow();
     }
 
     private void accept() {
@@ -103,6 +138,7 @@ final class FaultyRelay implements AutoCloseable {
             Fault next = script.poll();
             byte[] reply = (next == null ? PASS : next).reply(() -> forward(head, body));
             if (reply == null) {
+                stalls.release();
                 client.getInputStream().readAllBytes();
             } else {
                 client.getOutputStream().write(reply);

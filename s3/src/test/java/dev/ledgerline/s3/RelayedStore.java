@@ -34,7 +34,7 @@ final class RelayedStore implements AutoCloseable {
         String location = S3Server.shared().newLocation();
         owned = TestResources.create(64 << 20, spillCapBytes, platform, Cores.pool(4));
         resources = owned.resources();
-        client = S3Server.clientFor(relay.endpoint());
+        client = relay.newClient();
         store = new BlockCache(S3StoreProvider.open(location, client), resources);
         direct = Stores.open(location);
     }

@@ -20,6 +20,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /**
  * A real S3 server for tests: S3Proxy on loopback, over a temporary directory, in a process of its own so that its
@@ -104,13 +105,16 @@ public final class S3Server {
 
     /** The product's client, for this server or a relay in front of it. */
     static S3Client clientFor(URI endpoint) {
+        return builderFor(endpoint).build();
+    }
+
+    static S3ClientBuilder builderFor(URI endpoint) {
         return S3Clients.builder()
                 .endpointOverride(endpoint)
                 .forcePathStyle(true)
                 .region(Region.US_EAST_1)
                 .credentialsProvider(
-                        StaticCredentialsProvider.create(AwsBasicCredentials.create(ACCESS_KEY, SECRET_KEY)))
-                .build();
+                        StaticCredentialsProvider.create(AwsBasicCredentials.create(ACCESS_KEY, SECRET_KEY)));
     }
 
     private Process launch(String provider) throws IOException {

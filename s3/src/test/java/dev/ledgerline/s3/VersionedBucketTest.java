@@ -24,7 +24,7 @@ class VersionedBucketTest {
     private static final S3Server SERVER = S3Server.inMemory();
 
     private final FaultyRelay relay = new FaultyRelay(SERVER);
-    private final S3Client relayed = S3Server.clientFor(relay.endpoint());
+    private final S3Client relayed = relay.newClient();
     private final Store store = S3StoreProvider.open(SERVER.newLocation(), relayed);
     private final String bucket = URI.create(store.location()).getHost();
     private final S3Client client = S3Server.clientFor(SERVER.endpoint());

@@ -75,7 +75,9 @@ public final class WriteNotes {
         byte[] json = folder.read(name);
         try {
             Note note = json == null ? null : Json.mapper().readValue(json, Note.class);
-            return note != null && tableId.equals(note.tableId) && note.paths != null ? note.paths.stream().filter(WriteNotes::couldBeCommitted).toList() : List.of();
+            return note != null && tableId.equals(note.tableId) && note.paths != null
+                    ? note.paths.stream().filter(WriteNotes::couldBeCommitted).toList()
+                    : List.of();
         } catch (IOException damaged) {
             throw new LedgerlineException(
                     ErrorCode.CORRUPT,

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.runtime.Platform;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class StoreCheckTest {
@@ -14,12 +17,25 @@ class StoreCheckTest {
 
     @Test
     void aStoreThatLooksFirstAndWritesLaterIsRefusedBeforeTheFirstWrite() {
+        Thread caller = Thread.currentThread();
+        Phaser twoHaveLooked = new Phaser(2);
+        Map<String, AtomicInteger> racers = new ConcurrentHashMap<>();
         Store racy = new ForwardingStore(faulty) {
             @Override
             public boolean create(String name, ByteBuffer... content) {
                 boolean absent = size(name) < 0;
-                Platform.system().sleep(Duration.ofMillis(50));
-                return absent && delete(List.of(name)) && super.create(name, content);
+                // Nobody writes until two racers have looked, and the others come too late.
+                if (!Thread.currentThread().equals(caller)) {
+                    if (racers.computeIfAbsent(name, first -> new AtomicInteger())
+                                    .incrementAndGet()
+                            > 2) {
+                        return false;
+                    }
+                    twoHaveLooked.arriveAndAwaitAdvance();
+                }
+                synchronized (this) {
+                    return absent && delete(List.of(name)) && super.create(name, content);
+                }
             }
         };
         Store table = checked(racy).under("t");
