@@ -11,9 +11,9 @@ wrote nothing.
 itself.
 
 **Fix.** The copy of such a source now reads [kept rows](spark-update-with-a-varying-subquery.md). If the condition names a
-column that no scan has, as with a padded one, the files are not narrowed.
+`CHAR` column, the files are not narrowed.
 
 **Test.** `OneEvaluationTest.aMergeTakesAViewOfAFrameAndAFrameWithoutDuplicates`,
-`ExactValuesTest.aCharColumnIsComparedAsItIsRead`.
+`ExactValuesTest.aCharColumnOfAnEarlierTableIsComparedAsItIsRead`.
 
 **Cost.** A statement whose condition names a `CHAR` column rewrites all files that the rest of its condition leaves.

@@ -12,6 +12,6 @@ Fixed. Listed as clients/15. Breaks E2, E7.
 tested](spark-removed-files-on-the-word-of-a-plan.md) with both sides padded. That also finds values that another writer
 stored unpadded.
 
-**Test.** `ExactValuesTest.aCharColumnIsComparedAsItIsRead`.
+**Test.** `ExactValuesTest.aCharColumnOfAnEarlierTableIsComparedAsItIsRead`.
 
 **Cost.** Such an overwrite lists, and conflicts on, all files that the rest of its condition leaves.

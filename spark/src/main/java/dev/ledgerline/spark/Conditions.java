@@ -50,20 +50,21 @@ final class Conditions {
         StringBuilder all = new StringBuilder();
         for (Filter filter : filters) {
             translate(filter, 0)
-                    .filter(sql -> all.length() + sql.length() < LONGEST_SQL)
+                    .filter(sql -> !testsPaddedColumn(filter) && all.length() + sql.length() < LONGEST_SQL)
                     .ifPresent(sql -> all.append(all.isEmpty() ? "" : " AND ").append(sql));
         }
         return all.isEmpty() ? null : all.toString();
     }
 
-    /** The same for predicates that select whole files. A plan knows nothing of the padding of a CHAR column. */
+    /** The same for predicates that {@link #selectWholeFiles}. */
     @Nullable
-    String coverWholeFiles(Predicate[] predicates) {
-        return toSql(Stream.of(filtersOf(predicates))
-                .filter(filter -> Stream.of(filter.v2references())
-                        .allMatch(column -> Schemas.charLength(layout.schema().apply(column[0]))
-                                .isEmpty()))
-                .toArray(Filter[]::new));
+    String toSql(Predicate[] predicates) {
+        return toSql(filtersOf(predicates));
+    }
+
+    /** Spark pads what it reads of a CHAR column, so what is stored may differ from what is compared. */
+    boolean testsPaddedColumn(Filter filter) {
+        return Stream.of(filter.v2references()).anyMatch(path -> layout.isPadded(path[0]));
     }
 
     private static Filter[] filtersOf(Predicate[] predicates) {

@@ -111,6 +111,7 @@ final class Definitions {
                 throw refusalOf(change);
             }
         }
+        Schemas.requireUnpadded(added);
         request.putPOJO("addColumns", Schemas.fields(added));
         return Json.readRequest(Json.toBytes(request), dev.ledgerline.api.TableChange.class);
     }

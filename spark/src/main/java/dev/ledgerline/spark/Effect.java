@@ -21,6 +21,11 @@ record Effect(
         return new Effect("append", null, null, PartitionFilter.ALL);
     }
 
+    /** The first rows of a new table. They conflict with a replacement that has come in between. */
+    static Effect filling() {
+        return new Effect("append", new Read(0, 0, null), null, PartitionFilter.ALL);
+    }
+
     static Effect appendAfterReading(long version) {
         return new Effect("merge", new Read(version, version, null), null, PartitionFilter.ALL);
     }

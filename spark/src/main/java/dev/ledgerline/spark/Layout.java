@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import java.io.Serializable;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,12 @@ record Layout(StructType schema, List<String> partitionBy) implements Serializab
 
     boolean hasColumnMapping() {
         return !org.apache.spark.sql.types.DataType.equalsIgnoreNullability(fileSchema(), dataSchema());
+    }
+
+    /** Whether there is such a column, and it is or holds a CHAR(n). */
+    boolean isPadded(String name) {
+        return Stream.of(schema.fields())
+                .anyMatch(column -> column.name().equalsIgnoreCase(name) && Schemas.isPadded(column));
     }
 
     /** The type at a path through structs, or null if there is none. */

@@ -140,6 +140,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     private LedgerlineTable create(Identifier table, TableInfo info)
             throws TableAlreadyExistsException, NoSuchNamespaceException {
         requireNone(table.namespace());
+        Schemas.requireUnpadded(info.schema());
         try {
             cluster.client().create(table.name(), Definitions.of(info));
         } catch (LedgerlineException e) {

@@ -185,7 +185,7 @@ final class LedgerlineTable
     }
 
     private Effect removing(String operation, TableRef version, Predicate[] predicates) {
-        String where = new Conditions(layout).coverWholeFiles(predicates);
+        String where = new Conditions(layout).toSql(predicates);
         return Effect.replacing(
                 operation,
                 FileSelection.plan(version, where, CaseInsensitiveStringMap.empty()),

@@ -1,5 +1,7 @@
 package dev.ledgerline.spark;
 
+import java.util.Locale;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.hadoop.ParquetInputFormat;
 import org.apache.spark.broadcast.Broadcast;
@@ -9,12 +11,14 @@ import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReader;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
 import org.apache.spark.sql.execution.datasources.v2.FilePartitionReaderFactory;
 import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetPartitionReaderFactory;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
 import org.apache.spark.util.SerializableConfiguration;
@@ -26,6 +30,7 @@ final class ParquetReaders extends FilePartitionReaderFactory {
     private static final long serialVersionUID = 1;
 
     private final ParquetPartitionReaderFactory parquet;
+    private final StructType returned;
 
     /** @param stored the columns that are read from the files, under their physical names */
     ParquetReaders(
@@ -35,12 +40,13 @@ final class ParquetReaders extends FilePartitionReaderFactory {
             Filter[] rowGroupFilters) {
         SQLConf settings =
                 FixedSettings.forReading(SparkSession.active().sessionState().conf());
+        this.returned = columns.all();
         this.parquet = new ParquetPartitionReaderFactory(
                 settings,
                 hadoop,
                 columns.layout().fileSchema(),
-                stored,
-                columns.constant(),
+                requested(stored),
+                columns.constant().asNullable(),
                 rowGroupFilters,
                 Option.empty(),
                 FixedSettings.apply(() -> new ParquetOptions(Map$.MODULE$.<String, String>empty(), settings)));
@@ -50,8 +56,27 @@ final class ParquetReaders extends FilePartitionReaderFactory {
     static Broadcast<SerializableConfiguration> settings(SparkSession spark, StructType stored) {
         Configuration hadoop = FixedSettings.hadoop(spark);
         hadoop.set(ParquetInputFormat.READ_SUPPORT_CLASS, ParquetReadSupport.class.getName());
-        hadoop.set(ParquetReadSupport.SPARK_ROW_REQUESTED_SCHEMA(), stored.json());
+        hadoop.set(
+                ParquetReadSupport.SPARK_ROW_REQUESTED_SCHEMA(),
+                requested(stored).json());
         return SerializableConfiguration.broadcast(spark.sparkContext(), hadoop);
+    }
+
+    /**
+     * All is nullable, so that {@link RequiredValues} sees each null. Spark fills a column of exactly one name with the
+     * rows' positions, so that name is asked for in another letter case.
+     */
+    private static StructType requested(StructType stored) {
+        String reserved = ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME();
+        return new StructType(Stream.of(stored.asNullable().fields())
+                .map(column -> column.name().equals(reserved)
+                        ? column.copy(
+                                reserved.toUpperCase(Locale.ROOT),
+                                column.dataType(),
+                                column.nullable(),
+                                column.metadata())
+                        : column)
+                .toArray(StructField[]::new));
     }
 
     @Override
@@ -66,11 +91,12 @@ final class ParquetReaders extends FilePartitionReaderFactory {
 
     @Override
     public PartitionReader<InternalRow> buildReader(PartitionedFile file) {
-        return FixedSettings.apply(() -> parquet.buildReader(file));
+        return new RequiredValues(returned, file).inRows(FixedSettings.apply(() -> parquet.buildReader(file)));
     }
 
     @Override
     public PartitionReader<ColumnarBatch> buildColumnarReader(PartitionedFile file) {
-        return FixedSettings.apply(() -> parquet.buildColumnarReader(file));
+        return new RequiredValues(returned, file)
+                .inBatches(FixedSettings.apply(() -> parquet.buildColumnarReader(file)));
     }
 }

@@ -2,6 +2,8 @@ package dev.ledgerline.spark;
 
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.InSet;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
@@ -13,6 +15,7 @@ import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.DoubleType;
 import org.apache.spark.sql.types.FloatType;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.TimestampType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 import scala.collection.immutable.Seq;
@@ -25,6 +28,7 @@ final class PlanBuilder implements SupportsPushDownCatalystFilters, SupportsPush
     private final Conditions conditions;
     private final @Nullable Rewrite rewrite;
     private Filter[] filters = {};
+    private Filter[] inWholeMilliseconds = {};
     private StructType columns;
 
     /** With a {@code rewrite}, filters choose files, and every row of those files is read. */
@@ -42,11 +46,27 @@ final class PlanBuilder implements SupportsPushDownCatalystFilters, SupportsPush
      */
     @Override
     public Seq<Expression> pushFilters(Seq<Expression> tests) {
-        filters = Trees.list(tests).stream()
-                .map(test -> FixedSettings.apply(() -> DataSourceStrategy$.MODULE$.translateFilter(test, true)))
+        filters = translate(Trees.list(tests).stream());
+        inWholeMilliseconds = translate(
+                Trees.list(tests).stream().filter(test -> !test.exists(PlanBuilder::isFinerThanMilliseconds)));
+        return tests;
+    }
+
+    private static Filter[] translate(Stream<Expression> tests) {
+        return tests.map(test -> FixedSettings.apply(() -> DataSourceStrategy$.MODULE$.translateFilter(test, true)))
                 .flatMap(filter -> OptionConverters.toJava(filter).stream())
                 .toArray(Filter[]::new);
-        return tests;
+    }
+
+    /** Spark rounds such a time down to compare it with a row group of milliseconds, and so skips rows that match. */
+    private static boolean isFinerThanMilliseconds(Expression value) {
+        if (value instanceof InSet in) {
+            return in.child().dataType() instanceof TimestampType;
+        }
+        return value instanceof Literal time
+                && time.dataType() instanceof TimestampType
+                && time.value() instanceof Long micros
+                && micros % 1000 != 0;
     }
 
     @Override
@@ -76,7 +96,8 @@ final class PlanBuilder implements SupportsPushDownCatalystFilters, SupportsPush
         if (table.layout().hasColumnMapping()) {
             return new Filter[0];
         }
-        return Stream.of(filters)
+        return Stream.of(inWholeMilliseconds)
+                .filter(filter -> !conditions.testsPaddedColumn(filter))
                 .filter(filter -> Stream.of(filter.v2references()).allMatch(this::skipsRowGroupsSafely))
                 .toArray(Filter[]::new);
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.sql.connector.read.Batch;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
@@ -71,7 +72,9 @@ class PlanScan implements SupportsReportStatistics, Batch {
 
     @Override
     public PartitionReaderFactory createReaderFactory() {
-        return SliceReaders.of(columns, rowGroupFilters, rewritesFiles());
+        PartitionReaderFactory stored = SliceReaders.of(columns, rowGroupFilters, rewritesFiles());
+        boolean pads = rewritesFiles() && Stream.of(columns.all().fieldNames()).anyMatch(columns.layout()::isPadded);
+        return pads ? new PaddedRows(stored, columns) : stored;
     }
 
     boolean rewritesFiles() {

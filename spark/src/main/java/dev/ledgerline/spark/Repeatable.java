@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import java.util.Set;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
 import org.apache.spark.sql.catalyst.expressions.WindowExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateFunction;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Average;
@@ -59,7 +60,12 @@ final class Repeatable {
     private Repeatable() {}
 
     static boolean isPlan(LogicalPlan plan) {
-        return Trees.nodes(plan, LogicalPlan.class).stream().allMatch(Repeatable::isStep);
+        return Trees.nodes(plan, LogicalPlan.class).stream().allMatch(step -> isStep(step) && !callsUsersCode(step));
+    }
+
+    /** Spark takes a user's function to be deterministic unless told otherwise, which few think of. */
+    private static boolean callsUsersCode(LogicalPlan step) {
+        return step.expressions().exists(expression -> expression.exists(UserDefinedExpression.class::isInstance));
     }
 
     /** Judges one node, as if its children and subqueries were repeatable. */

@@ -3,11 +3,9 @@ package dev.ledgerline.spark;
 import dev.ledgerline.api.LedgerlineException;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
-import org.apache.spark.sql.catalyst.expressions.AttributeSet;
-import org.apache.spark.sql.catalyst.expressions.AttributeSet$;
-import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.connector.expressions.Expression;
@@ -27,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** MERGE, UPDATE or DELETE, done by writing anew the files that hold a matching row. */
 final class Rewrite implements RowLevelOperation {
+    /** Spark adds columns of these names to a rewrite's rows, and takes a table's own for them. */
+    private static final Set<String> SPARKS_COLUMNS =
+            Set.of("__row_operation", "__row_id", "__row_from_source", "__row_from_target");
+
     private final LedgerlineTable table;
     private final Command command;
     private final NamedReference[] groupColumn;
@@ -39,6 +41,12 @@ final class Rewrite implements RowLevelOperation {
     private volatile boolean narrows = true;
 
     Rewrite(LedgerlineTable table, Command command) {
+        for (String column : table.layout().schema().fieldNames()) {
+            if (SPARKS_COLUMNS.contains(column.toLowerCase(Locale.ROOT))) {
+                throw LedgerlineException.badRequest("Spark cannot rewrite a table with a column named '" + column
+                        + "', since it uses that name itself. Use 'ledgerline merge' or 'ledgerline delete'.");
+            }
+        }
         this.table = table;
         this.command = command;
         this.groupColumn = new NamedReference[] {
@@ -70,19 +78,16 @@ final class Rewrite implements RowLevelOperation {
                 FixedSources fixed = new FixedSources(statement.sparkSession(), this);
                 LogicalPlan plan = fixed.fix(statement.withCachedData().clone());
                 fixedPlan.set(fixed.keepsRows() ? plan : null);
-                // Spark pads a CHAR column above the scan, and then cannot find it when it chooses the files.
-                narrows = fixed.copiesAgree()
-                        && write.groupFilterCondition()
-                                .forall(test -> test.references().subsetOf(scanned(write)));
+                narrows = fixed.copiesAgree() && !write.groupFilterCondition().exists(this::testsPaddedColumn);
                 sources = fixed;
             }
         }
     }
 
-    private static AttributeSet scanned(ReplaceData write) {
-        return Trees.nodes(write.query(), LeafNode.class).stream()
-                .map(leaf -> ((LogicalPlan) leaf).outputSet())
-                .reduce(AttributeSet$.MODULE$.empty(), AttributeSet::$plus$plus);
+    /** Spark leaves out the padding of a CHAR column when it chooses the files. */
+    private boolean testsPaddedColumn(org.apache.spark.sql.catalyst.expressions.Expression condition) {
+        return Trees.list(condition.references().toSeq()).stream()
+                .anyMatch(column -> table.layout().isPadded(column.name()));
     }
 
     /** Present once, if Spark must plan the statement again. */

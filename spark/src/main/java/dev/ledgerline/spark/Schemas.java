@@ -48,6 +48,24 @@ final class Schemas {
         return List.of(Json.readRequest(Json.toBytes(struct.path("fields")), Field[].class));
     }
 
+    /** Spark ignores a CHAR's padding in comparisons and other engines do not, so each would miss the other's rows. */
+    static void requireUnpadded(StructType newColumns) {
+        for (StructField column : CharVarcharUtils.replaceCharVarcharWithStringInSchema(newColumns)
+                .fields()) {
+            if (isPadded(column)) {
+                throw LedgerlineException.badRequest(
+                        "The column '" + column.name() + "' cannot be a CHAR(n), whose padding"
+                                + " only Spark ignores. Make it a STRING or a VARCHAR(n), and take padding off with rtrim.");
+            }
+        }
+    }
+
+    /** Whether the column is, or holds, a CHAR(n). */
+    static boolean isPadded(StructField column) {
+        return CharVarcharUtils.getRawType(column.metadata())
+                .exists(type -> type.existsRecursively(CharType.class::isInstance));
+    }
+
     /** The n of a CHAR(n) column. */
     static Optional<Integer> charLength(StructField column) {
         return OptionConverters.toJava(CharVarcharUtils.getRawType(column.metadata()))

@@ -41,7 +41,7 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
 
         @Override
         public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-            return table.newWriteBuilder(info);
+            return new LedgerlineWrite(table, info, Effect::filling);
         }
 
         @Override

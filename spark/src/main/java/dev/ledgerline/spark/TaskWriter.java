@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.core.parquet.PartitionPaths;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
@@ -33,9 +33,6 @@ import scala.jdk.javaapi.CollectionConverters;
  * to read, and then copied into the store. Small files wait there for more, so that they share one note for vacuum.
  */
 final class TaskWriter implements DataWriter<InternalRow> {
-    /** Partition folders are a courtesy to people, and are left out where they would make a name too long. */
-    private static final int LONGEST_FOLDER_BYTES = 250;
-
     private static final long MOST_WAITING_BYTES = 64 << 20;
 
     private final TaskWriters settings;
@@ -98,7 +95,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
         }
         Path local = local(written.size());
         long size = Files.size(local);
-        String path = folder() + "part-" + UUID.randomUUID() + ".parquet";
+        String path = PartitionPaths.newPath(partitionValues);
         String stats = FooterStats.read(local, settings.layout().dataSchema());
         written.add(new DataFile(path, size, System.currentTimeMillis(), partitionValues, stats, true, null));
         waitingBytes += size;
@@ -131,17 +128,6 @@ final class TaskWriter implements DataWriter<InternalRow> {
             open.close();
         }
         return open != null;
-    }
-
-    private String folder() {
-        StringBuilder folder = new StringBuilder();
-        partitionValues.forEach(
-                (column, value) -> folder.append(ExternalCatalogUtils.getPartitionPathString(column, value))
-                        .append('/'));
-        // A JVM in the C locale cannot open a name that is not ASCII.
-        boolean portable =
-                folder.length() <= LONGEST_FOLDER_BYTES && folder.chars().allMatch(c -> c < 0x80);
-        return portable ? folder.toString() : "";
     }
 
     @Override

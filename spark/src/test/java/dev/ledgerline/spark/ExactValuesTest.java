@@ -26,6 +26,7 @@ import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
@@ -164,23 +165,93 @@ class ExactValuesTest extends OnSpark {
     }
 
     @Test
-    void aCharColumnIsComparedAsItIsRead() {
-        sql(
-                "CREATE TABLE ledger.depots (id INT, code CHAR(4), depot CHAR(4)) PARTITIONED BY (depot)",
-                "INSERT INTO ledger.depots VALUES (1, 'a', 'A1'), (2, 'b', 'B1'), (3, 'c', 'A1x'), (4, 'd', 'C1')");
-        // As a writer that knows nothing of the padding stores it.
-        client.table("depots")
-                .commit(Actions.streamed(sink ->
-                        sink.add(new DataFile("unpadded.parquet", 1, 1, Map.of("depot", "A1"), null, true, null))));
+    void noNewColumnIsAChar() {
+        sql("CREATE TABLE ledger.unpadded (code VARCHAR(4))");
+
+        for (String statement : List.of(
+                "CREATE TABLE ledger.padded (code CHAR(4))",
+                "CREATE TABLE ledger.padded (box STRUCT<codes: ARRAY<CHAR(4)>>)",
+                "ALTER TABLE ledger.unpadded ADD COLUMN depot CHAR(4)")) {
+            assertThatThrownBy(() -> sql(statement)).hasMessageContaining("cannot be a CHAR(n)");
+        }
+    }
+
+    @Test
+    void aCharColumnOfAnEarlierTableIsComparedAsItIsRead() throws IOException {
+        String definition = """
+                {"schema":[{"name":"id","type":"integer"},
+                 {"name":"code","type":"string","metadata":{"__CHAR_VARCHAR_TYPE_STRING":"char(4)"}},
+                 {"name":"depot","type":"string","metadata":{"__CHAR_VARCHAR_TYPE_STRING":"char(4)"}}],
+                 "partitionBy":["depot"]}""";
+        client.create("depots", Json.readRequest(definition.getBytes(UTF_8), TableDefinition.class));
+        sql("INSERT INTO ledger.depots VALUES (1, 'a', 'A1'), (2, 'b', 'B1'), (3, 'c', 'A1x'), (4, 'd', 'C1')");
+        // These are stored without their padding.
+        Path rows =
+                Files.writeString(FOLDER.resolve("depots.csv"), "id,code,depot\n11,a,A1\n13,c,D1\n14,d,D2\n16,f,D3\n");
+        product.output("append", "depots", rows.toString());
 
         sql(
                 "INSERT INTO ledger.depots REPLACE WHERE depot = 'A1' SELECT 5, 'e', 'A1'",
                 "INSERT INTO ledger.depots REPLACE WHERE depot IN ('B1     ', 'Z') SELECT 6, 'f', 'B1'",
-                "DELETE FROM ledger.depots WHERE code = 'd'",
                 "UPDATE ledger.depots SET id = 7 WHERE code = 'f'",
-                "MERGE INTO ledger.depots t USING (SELECT 'c   ' code) s ON t.code = s.code WHEN MATCHED THEN UPDATE SET id = 8");
+                "DELETE FROM ledger.depots WHERE code = 'd'",
+                "MERGE INTO ledger.depots t USING (SELECT 'c   ' code) s ON t.code = s.code WHEN MATCHED THEN UPDATE SET id = 8",
+                "CREATE OR REPLACE TABLE ledger.depots AS SELECT * FROM ledger.depots");
 
-        assertThat(rows("SELECT id FROM ledger.depots")).containsExactly("{\"id\":5}", "{\"id\":7}", "{\"id\":8}");
+        assertThat(spark.sql("SELECT id FROM ledger.depots").as(Encoders.INT()).collectAsList())
+                .containsExactlyInAnyOrder(5, 7, 7, 8, 8);
+    }
+
+    @Test
+    void partitionFoldersHaveNoPunctuationThatAnotherEngineWouldSpellOtherwise() {
+        sql("CREATE TABLE ledger.spelled PARTITIONED BY (place) AS SELECT 1 id, 'a b+c' place");
+
+        assertThat(paths("spelled", null)).singleElement().asString().startsWith("place=a%20b%2Bc/");
+    }
+
+    @Test
+    void aTimeIsNotRoundedToSkipRowGroupsOfMilliseconds() throws IOException {
+        sql("CREATE TABLE ledger.millis (at TIMESTAMP)");
+        commit("millis", "optional int64 at (TIMESTAMP(MILLIS,true));", Map.of(), row -> row.add("at", 1L));
+
+        for (String test : List.of("<", "<>")) {
+            assertThat(number("SELECT count(*) FROM ledger.millis WHERE at " + test + " timestamp_micros(1500)"))
+                    .isOne();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNullWhereTheTablePromisesNoneIsRefused(boolean vectorized) throws IOException {
+        String table = "promised" + vectorized;
+        sql("CREATE TABLE ledger." + table + " (id INT, kg INT NOT NULL, box STRUCT<w: INT NOT NULL>)");
+        sql("INSERT INTO ledger." + table + " VALUES (1, 1, NULL), (2, 2, struct(2))");
+        String columns = "optional int32 id; optional int32 kg; optional group box { optional int32 w; }";
+        commit(table, columns, Map.of(), row -> row.append("id", 3).addGroup("box"));
+
+        with(Map.of("spark.sql.parquet.enableVectorizedReader", String.valueOf(vectorized)), () -> {
+            assertThat(rows("SELECT * FROM ledger." + table + " VERSION AS OF 1"))
+                    .hasSize(2);
+            for (String column : List.of("kg", "box")) {
+                assertThatThrownBy(() -> rows("SELECT " + column + " FROM ledger." + table))
+                        .hasStackTraceContaining("a null in the column '" + column + "'");
+            }
+            assertThatThrownBy(() -> sql("UPDATE ledger." + table + " SET id = 0"))
+                    .hasStackTraceContaining("NOT NULL");
+        });
+    }
+
+    @Test
+    void aColumnWithANameThatSparkUsesKeepsItsValues() {
+        sql(
+                "CREATE TABLE ledger.indexed AS SELECT id, id + 10 AS _tmp_metadata_row_index FROM range(0, 2, 1, 1)",
+                "UPDATE ledger.indexed SET id = 5 WHERE id = 0",
+                "CREATE TABLE ledger.operated AS SELECT 1 id, 10 AS __row_operation");
+
+        assertThat(number("SELECT sum(_tmp_metadata_row_index) FROM ledger.indexed"))
+                .isEqualTo(21);
+        assertThatThrownBy(() -> sql("UPDATE ledger.operated SET id = 2"))
+                .hasMessageContaining("uses that name itself");
     }
 
     @Test

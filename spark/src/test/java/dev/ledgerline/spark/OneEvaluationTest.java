@@ -9,6 +9,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +27,21 @@ class OneEvaluationTest extends OnSpark {
                 .map((MapFunction<Long, Long>) id -> TaskContext.get().stageId() % 10 * 10L + id, Encoders.LONG())
                 .toDF("id")
                 .createOrReplaceTempView("shifting");
+        spark.udf()
+                .register(
+                        "shifted",
+                        (UDF1<Long, Long>) id -> TaskContext.get().stageId() % 10 * 10L + id,
+                        DataTypes.LongType);
+    }
+
+    /** Spark's own reuse of equal plans is only an optimisation, and would hide some copies. */
+    private static void withoutReuse(String statement) {
+        spark.conf().set("spark.sql.exchange.reuse", false);
+        try {
+            sql(statement);
+        } finally {
+            spark.conf().unset("spark.sql.exchange.reuse");
+        }
     }
 
     /** Ten files of ten ids each. */
@@ -47,6 +64,7 @@ class OneEvaluationTest extends OnSpark {
                 "UPDATE %s t SET done = 1 WHERE id - (SELECT min(id) FROM shifting) BETWEEN 0 AND 4",
                 "UPDATE %s t SET done = 1 WHERE (SELECT count(*) FROM shifting s WHERE s.id = t.id) = 1",
                 "UPDATE %s t SET done = 1 WHERE EXISTS (SELECT 1 FROM range(100) r WHERE r.id = t.id AND r.id IN (SELECT id FROM shifting))",
+                "UPDATE %s t SET done = 1 WHERE id IN (SELECT shifted(id) FROM range(5))",
                 "WITH s AS (SELECT * FROM shifting) UPDATE %s t SET done = 1 WHERE id IN (SELECT id FROM s)",
                 "UPDATE %s t SET done = 1 WHERE EXISTS (WITH s AS (SELECT * FROM shifting) SELECT 1 FROM s WHERE s.id = t.id)",
                 "MERGE INTO %s t USING shifting s ON t.id = s.id WHEN MATCHED THEN UPDATE SET done = 1",
@@ -57,7 +75,7 @@ class OneEvaluationTest extends OnSpark {
         String table = newTable();
         List<String> before = paths(table, null);
 
-        sql(statement.formatted("ledger." + table));
+        withoutReuse(statement.formatted("ledger." + table));
 
         assertCounts(table, 100, 5);
         assertThat(paths(table, null)).filteredOn(before::contains).hasSize(9);
@@ -67,7 +85,7 @@ class OneEvaluationTest extends OnSpark {
     void aDeleteTakesAllRowsOfASubqueryThatVaries() {
         String table = newTable();
 
-        sql("DELETE FROM ledger." + table + " WHERE id IN (SELECT id FROM shifting)");
+        withoutReuse("DELETE FROM ledger." + table + " WHERE id IN (SELECT id FROM shifting)");
 
         assertCounts(table, 95, 0);
     }

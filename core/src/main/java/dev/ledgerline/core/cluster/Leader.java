@@ -53,9 +53,15 @@ public final class Leader {
     }
 
     /** Returns the id of the table that {@code key} has dropped, now or before. */
-    String drop(String key, String id) {
+    String drop(String key, String id, @Nullable Long version) {
         return once(key, id, draft -> {
             table.requireSame(draft, id);
+            if (version != null && version != draft.version()) {
+                throw LedgerlineException.conflict(
+                        "The table " + table.name() + " is at version " + draft.version() + ", not " + version
+                                + ", and was not dropped.",
+                        draft.version());
+            }
             return List.of(new Entry.Dropped(key));
         });
     }

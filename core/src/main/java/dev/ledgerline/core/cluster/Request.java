@@ -58,10 +58,15 @@ public sealed interface Request {
         }
     }
 
-    record Drop(String key, String id) implements Request {
+    /** With a version, it conflicts unless the table is at that one. */
+    record Drop(String key, String id, @Nullable Long version) implements Request {
+        public Drop(String key, String id) {
+            this(key, id, null);
+        }
+
         @Override
         public Answer answer(Leader leader) {
-            return Answer.ofTable(leader.drop(key, id));
+            return Answer.ofTable(leader.drop(key, id, version));
         }
     }
 

@@ -1,13 +1,12 @@
-package dev.ledgerline.rows.data;
+package dev.ledgerline.core.parquet;
 
-import dev.ledgerline.core.parquet.HiveFolders;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Hive's {@code column=value/} folders. They are for people: a table takes partition values from its log. */
-final class PartitionPaths {
+public final class PartitionPaths {
     /** With the file's own name these stay inside the limits of a file system's names and of a path in the log. */
     private static final int MAX_STEP_CHARACTERS = 200;
 
@@ -16,7 +15,7 @@ final class PartitionPaths {
     private PartitionPaths() {}
 
     /** A path that no other file has. It is all ASCII, so it does not depend on a machine's locale. */
-    static String newPath(Map<String, @Nullable String> partitionValues) {
+    public static String newPath(Map<String, @Nullable String> partitionValues) {
         StringBuilder path = new StringBuilder();
         partitionValues.forEach((column, value) -> {
             String step = escape(column) + "=" + (value == null ? HiveFolders.NULL_VALUE : escape(value));

@@ -1,0 +1,74 @@
+package dev.ledgerline.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.LedgerlineException;
+import java.util.Optional;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.connector.catalog.Column;
+import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.StagingTableCatalog;
+import org.apache.spark.sql.connector.catalog.TableInfo;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.LogicalWriteInfoImpl;
+import org.apache.spark.sql.connector.write.PhysicalWriteInfoImpl;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.junit.jupiter.api.Test;
+
+/** CREATE TABLE AS, taken step by step so that other writers can come between. */
+class NewTableTest extends OnSpark {
+    private static Staged stage(String name) throws Exception {
+        StagingTableCatalog catalog =
+                (StagingTableCatalog) spark.sessionState().catalogManager().catalog("ledger");
+        TableInfo columns = new TableInfo.Builder()
+                .withColumns(new Column[] {Column.create("id", DataTypes.IntegerType)})
+                .build();
+        return (Staged) catalog.stageCreate(Identifier.of(new String[0], name), columns);
+    }
+
+    private static void writeOne(Staged staged) throws Exception {
+        LogicalWriteInfoImpl info = new LogicalWriteInfoImpl(
+                "query",
+                staged.table.layout().schema(),
+                CaseInsensitiveStringMap.empty(),
+                Optional.empty(),
+                Optional.empty());
+        BatchWrite job = staged.newWriteBuilder(info).build().toBatch();
+        try (var task =
+                job.createBatchWriterFactory(new PhysicalWriteInfoImpl(1)).createWriter(0, 0)) {
+            task.write(new GenericInternalRow(new Object[] {1}));
+            job.commit(new WriterCommitMessage[] {task.commit()});
+        }
+    }
+
+    @Test
+    void itsRowsJoinAnAppendButNotAReplacement() throws Exception {
+        Staged appendedTo = stage("appended_to");
+        sql("INSERT INTO ledger.appended_to VALUES (10)");
+        writeOne(appendedTo);
+        assertThat(number("SELECT sum(id) FROM ledger.appended_to")).isEqualTo(11);
+
+        Staged overtaken = stage("overtaken");
+        sql("CREATE OR REPLACE TABLE ledger.overtaken AS SELECT 10 id");
+        assertThatThrownBy(() -> writeOne(overtaken))
+                .isInstanceOfSatisfying(
+                        LedgerlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CONFLICT));
+        overtaken.abortStagedChanges();
+        assertThat(number("SELECT sum(id) FROM ledger.overtaken")).isEqualTo(10);
+    }
+
+    @Test
+    @KnownBug("spark-new-table-is-visible-before-its-rows")
+    void aRerunFillsATableWhoseDriverWasKilled() throws Exception {
+        stage("abandoned");
+
+        sql("CREATE TABLE IF NOT EXISTS ledger.abandoned AS SELECT 1 id");
+
+        assertThat(number("SELECT count(*) FROM ledger.abandoned")).isOne();
+    }
+}
