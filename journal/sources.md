@@ -17,7 +17,7 @@ The source of Jetty 12.1 was not at hand, so `NetworkConnectionLimit` and the in
 ## Left as it is
 
 - A bucket with a default Object Lock retention needs a checksum header on every write. `Content-MD5` would cost a second pass over every upload, for a bucket in which cleanup frees nothing.
-- Parquet calls bounds undefined in a file without `column_orders`. They are still used.
+- Parquet calls bounds undefined in a file without `column_orders`. They were used until [that was fixed](bugs/bounds-without-column-orders.md).
 - An Iceberg filter that names a column by id, or has its literal on the left, keeps every file.
 
 ## Hiding bounds from DuckDB

@@ -56,9 +56,9 @@ def equal(column: str, value: object) -> BooleanExpression:
 class Fixture:
     """A table whose files are committed without statistics."""
 
-    def __init__(self, columns: dict[str, object], partition_by: list[str]) -> None:
+    def __init__(self, columns: dict[str, object], partition_by: list[str], metadata: object = None) -> None:
         self.name = "t" + uuid.uuid4().hex
-        schema = [{"name": name, "type": kind} for name, kind in columns.items()]
+        schema = [{"name": name, "type": kind, "metadata": metadata} for name, kind in columns.items()]
         call("PUT", self.name, {"schema": schema, "partitionBy": partition_by})
         self.folder = Path(call("GET", self.name)["location"])
 
@@ -140,6 +140,57 @@ class PyIcebergTest(unittest.TestCase):
         self.assertEqual(len(table.load().scan().to_arrow()), 1)
         self.assertRaisesRegex(BadRequestError, "false bounds", table.load().scan("price = 2.00").to_arrow)
 
+    def test_a_filter_on_wide_decimals_is_served_only_from_writers_that_order_them(self) -> None:
+        prices = pa.table({"price": pa.array([Decimal("2.00")], pa.decimal128(30, 2))})
+        table = Fixture({"price": "decimal(30,2)"}, [])
+        table.add(prices)
+        self.assertEqual(len(table.load().scan("price = 2.00").to_arrow()), 1)
+
+        pl.DataFrame(prices).write_parquet(table.folder / "polars.parquet")
+        table.commit(table.folder / "polars.parquet", None, {})
+        self.assertRaisesRegex(BadRequestError, "false bounds", table.load().scan("price = 2.00").to_arrow)
+
+    def test_int96_is_served_only_within_the_range_of_nanoseconds(self) -> None:
+        for year, is_bounded, served in ((2026, True, True), (2026, False, False), (9999, True, False), (1, True, False)):
+            with self.subTest(year=year, is_bounded=is_bounded):
+                table = Fixture({"v": "timestamp"}, [])
+                value = datetime(year, 12, 31, tzinfo=UTC)
+                file = table.folder / "int96.parquet"
+                pq.write_table(pa.table({"v": [value]}), file, use_deprecated_int96_timestamps=True)
+                bound = {"v": value.isoformat()}
+                table.commit(file, is_bounded and {"minValues": bound, "maxValues": bound}, {})
+
+                if served:
+                    self.assertEqual(table.load().scan().to_arrow().to_pylist(), [{"v": value}])
+                else:
+                    self.assertRaisesRegex(BadRequestError, "as INT96", table.load().scan().to_arrow)
+
+    def test_a_list_whose_element_has_an_id_is_read_by_deltas_ids_or_refused(self) -> None:
+        element = pa.field("element", pa.string(), metadata={"PARQUET:field_id": "7"})
+        stored = pa.schema([pa.field("tags", pa.list_(element), metadata={"PARQUET:field_id": "1"})])
+        tags = {"type": "array", "elementType": "string"}
+        plain = Fixture({"tags": tags}, [])
+        mapped = Fixture({"tags": tags}, [], {"delta.columnMapping.nested.ids": {"tags.element": 7}})
+        for table in (plain, mapped):
+            table.add(pa.table({"tags": [["a"]]}, stored))
+
+        self.assertRaisesRegex(BadRequestError, "'element' in 'tags' has 7", plain.load().scan().to_arrow)
+        self.assertEqual(mapped.load().scan().to_arrow().to_pylist(), [{"tags": ["a"]}])
+
+    def test_a_stored_partition_column_of_another_type_is_refused(self) -> None:
+        table = Fixture({"part": "decimal(9,2)"}, ["part"])
+        table.add(pa.table({"part": [1.5]}), part="1.50")
+
+        self.assertRaisesRegex(BadRequestError, "stores the column 'part' as", table.load().scan().to_arrow)
+
+    @unittest.expectedFailure  # journal/bugs/pyiceberg-null-lists.md
+    def test_a_null_list_of_structs_stays_null(self) -> None:
+        box = {"type": "struct", "fields": [{"name": "w", "type": "long"}]}
+        table = Fixture({"boxes": {"type": "array", "elementType": box}}, [])
+        table.add(pa.table({"boxes": [None, [{"w": 3}]]}))
+
+        self.assertEqual(table.load().scan().to_arrow()["boxes"].to_pylist(), [None, [{"w": 3}]])
+
     def test_structs_and_columns_in_another_order_are_read_by_name(self) -> None:
         box = {"type": "struct", "fields": [{"name": "w", "type": "long"}]}
         table = Fixture({"id": "long", "kg": "long", "box": box}, [])
@@ -183,6 +234,8 @@ class PyIcebergTest(unittest.TestCase):
 
         with self.assertRaisesRegex(BadRequestError, "Add it to selected_fields"):
             table.load().scan("day = '2026-12-01'", ("id",)).to_arrow()
+        with self.assertRaisesRegex(BadRequestError, "Add it to selected_fields"):
+            table.load().scan("day = '2026-12-01'", ()).count()
         self.assertEqual(len(table.load().scan("day = '2026-12-01' AND port IS NULL", ("id", "day")).to_arrow()), 1)
 
     def test_polars_own_reader_never_takes_a_null_partition_for_a_value(self) -> None:

@@ -29,15 +29,18 @@ final class DataVerifier {
     private final DataFileCheck check =
             ServiceLoader.load(DataFileCheck.class).findFirst().orElseThrow();
     private final TableInfo info;
-    private final List<String> problems = new ArrayList<>();
-    private long unlisted;
+    private final Listed problems = new Listed("problem");
+    private final Listed notices = new Listed("notice");
+
+    /** @param notices about sound files that some other engine would misread */
+    record Findings(List<String> problems, List<String> notices) {}
 
     private DataVerifier(TableInfo info) {
         this.info = info;
     }
 
     /** Each split is fetched whole, so that the coordinator never waits while files are read. */
-    static List<String> problemsOf(TableClient table, long version) {
+    static Findings findingsOf(TableClient table, long version) {
         DataVerifier verifier = new DataVerifier(table.describe(At.version(version)));
         PlanRequest all = PlanRequest.ALL.at(At.version(version));
         for (Split split : table.splits(all, BATCH_FILES).splits()) {
@@ -45,10 +48,10 @@ final class DataVerifier {
                 verifier.check(plan.toList());
             }
         }
-        return verifier.problems();
+        return verifier.findings();
     }
 
-    static List<String> problemsOf(Table table, long version) {
+    static Findings findingsOf(Table table, long version) {
         DataVerifier verifier = new DataVerifier(table.describe(At.version(version)));
         View view = table.read(At.version(version));
         ActionWriter writer = new ActionWriter(view.definition());
@@ -62,25 +65,40 @@ final class DataVerifier {
                 verifier.check(DataFile.parse(new ByteArrayInputStream(lines.array(), 0, lines.size())));
             }
         }
-        return verifier.problems();
+        return verifier.findings();
     }
 
     private void check(List<DataFile> files) {
-        for (String problem : check.problemsOf(info, files)) {
-            if (problems.size() < LISTED_PROBLEMS) {
-                problems.add(problem);
+        check.problemsOf(info, files, notices::add).forEach(problems::add);
+    }
+
+    private Findings findings() {
+        return new Findings(problems.lines(), notices.lines());
+    }
+
+    /** The first lines of one kind, and a count of the others. */
+    private static final class Listed {
+        private final String kind;
+        private final List<String> first = new ArrayList<>();
+        private long unlisted;
+
+        Listed(String kind) {
+            this.kind = kind;
+        }
+
+        void add(String line) {
+            if (first.size() < LISTED_PROBLEMS) {
+                first.add(line);
             } else {
                 unlisted++;
             }
         }
-    }
 
-    private List<String> problems() {
-        return unlisted == 0
-                ? problems
-                : Stream.concat(
-                                problems.stream(),
-                                Stream.of("The data files have " + Counts.count(unlisted, "more problem") + "."))
-                        .toList();
+        List<String> lines() {
+            String rest = "The data files have " + Counts.count(unlisted, "more " + kind) + ".";
+            return unlisted == 0
+                    ? first
+                    : Stream.concat(first.stream(), Stream.of(rest)).toList();
+        }
     }
 }

@@ -27,32 +27,36 @@ final class VerifyCommand implements Callable<Integer> {
     private boolean data;
 
     /** The coordinator's report, with the data files' problems if they were read. */
-    record Report(long version, long files, long objects, boolean dataFilesRead, List<String> problems) {}
+    record Report(
+            long version,
+            long files,
+            long objects,
+            boolean dataFilesRead,
+            List<String> problems,
+            List<String> notices) {}
 
     @Override
     public Integer call() throws IOException {
         Report report = upkeep.run(
                 "Verifying",
                 this::verifyRemotely,
-                table -> withData(table.verify(), version -> DataVerifier.problemsOf(table, version)));
-        output.print(report, () -> describe(report));
+                table -> withData(table.verify(), version -> DataVerifier.findingsOf(table, version)));
+        output.print(
+                report, () -> describe(report) + listed("Some files are kept from other engines:", report.notices()));
         return report.problems().isEmpty() ? 0 : ExitCodes.FAILED;
     }
 
     private Report verifyRemotely(TableClient named) {
         TableClient table = data ? named.withId(named.describe().id()) : named;
-        return withData(table.verify(), version -> DataVerifier.problemsOf(table, version));
+        return withData(table.verify(), version -> DataVerifier.findingsOf(table, version));
     }
 
     /** A damaged log may list the wrong files, so its problems come first. */
-    private Report withData(VerifyReport log, LongFunction<List<String>> dataProblems) {
+    private Report withData(VerifyReport log, LongFunction<DataVerifier.Findings> ofData) {
         boolean reads = data && log.problems().isEmpty();
-        return new Report(
-                log.version(),
-                log.files(),
-                log.objects(),
-                reads,
-                reads ? dataProblems.apply(log.version()) : log.problems());
+        DataVerifier.Findings found =
+                reads ? ofData.apply(log.version()) : new DataVerifier.Findings(log.problems(), List.of());
+        return new Report(log.version(), log.files(), log.objects(), reads, found.problems(), found.notices());
     }
 
     private static String describe(Report report) {
@@ -63,9 +67,10 @@ final class VerifyCommand implements Callable<Integer> {
             return sound.formatted(
                     report.version(), count(report.files(), "file"), count(report.objects(), "stored object"));
         }
-        return "Version " + report.version() + " has problems:\n"
-                + report.problems().stream()
-                        .map(problem -> "  " + problem + "\n")
-                        .collect(Collectors.joining());
+        return listed("Version " + report.version() + " has problems:", report.problems());
+    }
+
+    private static String listed(String heading, List<String> lines) {
+        return lines.isEmpty() ? "" : lines.stream().collect(Collectors.joining("\n  ", heading + "\n  ", "\n"));
     }
 }

@@ -14,6 +14,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,54 @@ class MisleadingFilesTest {
     }
 
     @Test
+    void aColumnInAnotherLetterCaseIsRefused() {
+        commit("port=a%3Db", "DATE '2026-12-01' AS Day", "CORRECTED", null);
+
+        assertThatThrownBy(workspace::export).hasMessageContaining("spells the column 'day' as 'Day'");
+    }
+
+    @Test
+    void theFilesOfALargeTableAreCheckedToo() {
+        commit("port=a%3Db", "20261201 AS day", "CORRECTED", "{\"minValues\":{\"day\":\"2026-12-01\"}}");
+        workspace.withLedger(ledger -> {
+            Table table = ledger.table(Workspace.TABLE);
+            try (ChangeBuilder change = table.newChange()) {
+                IntStream.range(0, 20_000)
+                        .forEach(i -> change.add("absent-" + i, 1, 0, Map.of("port", "a"), null, true));
+                return table.commit(change.finish(), CommitOptions.NONE);
+            }
+        });
+
+        assertThatThrownBy(workspace::export).hasMessageContaining("stores the column 'day' as");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2026, true", "9999, false"})
+    void int96TimestampsBeyondNanosecondsAreRefused(int year, boolean readable) {
+        Field times = Field.of("times", new DataType.Array(DataType.Primitive.TIMESTAMP, true));
+        String columns = "array(TIMESTAMP '" + year + "-12-31') AS times";
+        commit(TABLE.withColumns(List.of(times)), "port=a%3Db", columns, "CORRECTED", null);
+
+        if (readable) {
+            assertThat(Delta.rows(workspace.export()))
+                    .singleElement()
+                    .asString()
+                    .contains(year + "-12-31");
+        } else {
+            assertThatThrownBy(workspace::export).hasMessageContaining("'times' as INT96");
+        }
+    }
+
+    @Test
+    void aRequiredColumnThatAFileLeavesNullIsExportedAsNullable() {
+        Field kg = new Field("kg", DataType.Primitive.LONG, false, Map.of());
+        commit(TABLE.withColumns(List.of(kg)), "port=a%3Db", "bigint(null) AS kg", "CORRECTED", null);
+
+        assertThat(Delta.rows(Delta.read(workspace.export()).where("kg IS NULL")))
+                .hasSize(1);
+    }
+
+    @Test
     void modernDatesInTheLegacyCalendarAreExported() {
         commit("port=a%3Db", "DATE '1600-01-01' AS day", "LEGACY", "{\"minValues\":{\"day\":\"1600-01-01\"}}");
 
@@ -107,8 +156,12 @@ class MisleadingFilesTest {
     }
 
     private void commit(String folder, String columns, String rebaseMode, String stats) {
+        commit(TABLE, folder, columns, rebaseMode, stats);
+    }
+
+    private void commit(TableDefinition definition, String folder, String columns, String rebaseMode, String stats) {
         workspace.withLedger(ledger -> {
-            Table table = ledger.create(Workspace.TABLE, TABLE);
+            Table table = ledger.create(Workspace.TABLE, definition);
             File written = workspace.tableFolder().resolve(folder).toFile();
             org.apache.spark.sql.SparkSession spark = Delta.spark().newSession();
             spark.conf().set("spark.sql.parquet.datetimeRebaseModeInWrite", rebaseMode);

@@ -1,10 +1,12 @@
 package dev.ledgerline.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
@@ -264,6 +266,39 @@ class StockSparkTest {
                 .hasStackTraceContaining(file.toString())
                 .hasStackTraceContaining(reason);
         assertThat(fromSpark("SELECT * FROM " + table + " VERSION AS OF 1")).containsExactly("[1, 2]");
+    }
+
+    @Test
+    void formsThatIcebergLacksAreRefusedWhereTheyAreUsed() throws IOException {
+        append("forms", parquet("SELECT 1L AS id, TIMESTAMP '2026-12-01' AS seen, 'a' AS note"));
+        spark.conf().set("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MILLIS");
+        Path written = parquet("SELECT 2L AS id, TIMESTAMP '2026-12-01' AS seen, binary(repeat('a', 16)) AS note");
+        spark.conf().set("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS");
+        Path file = Files.move(written, folder.resolve("a store/forms/x"));
+        client.table("forms").commit(Actions.of(List.of(DataFile.of("x", Files.size(file))), List.of()));
+
+        assertThat(fromSpark("SELECT id FROM forms")).hasSize(2);
+        assertThatThrownBy(() -> fromSpark("SELECT seen FROM forms")).hasStackTraceContaining("in milliseconds");
+        assertThatThrownBy(() -> fromSpark("SELECT note FROM forms")).hasStackTraceContaining("'note' as a binary");
+    }
+
+    @Test
+    void filtersOnTheExtremesOfAFloatSelectTheSameRows() throws IOException {
+        List<String> extremes = Stream.of("-Infinity", "-3.4028235E38", "3.4028235E38", "Infinity")
+                .map(text -> "CAST('" + text + "' AS FLOAT)")
+                .toList();
+        for (String value : Stream.concat(extremes.stream(), Stream.of("1.5F", "float(null)"))
+                .toList()) {
+            append("extremes", parquet("SELECT " + value + " AS x"));
+        }
+
+        for (String value : extremes) {
+            for (String term : List.of(
+                    "= %s",
+                    "<> %s", "< %s", "<= %s", "> %s", ">= %s", "IN (%s, 1.5::FLOAT)", "NOT IN (%s, 1.5::FLOAT)")) {
+                same("SELECT x FROM extremes WHERE x " + term.formatted(value));
+            }
+        }
     }
 
     @Test
@@ -538,6 +573,39 @@ class StockSparkTest {
 
         assertThat(same("SELECT id FROM by_odd WHERE odd = 1")).hasSize(5);
         assertThatThrownBy(() -> fromSpark("SELECT * FROM by_odd")).hasStackTraceContaining("NaN");
+    }
+
+    @Test
+    @KnownBug("iceberg-nan-partitions-and-mapped-lists")
+    void aPartitionWhoseValueIsNaNCanBeRead() throws IOException {
+        append("nan", parquet("SELECT 1L AS id, double('NaN') AS part"), "part");
+
+        assertThatCode(() -> same("SELECT * FROM nan")).doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug("iceberg-name-mapping-header")
+    void aReaderByPositionThatClaimsToApplyTheMappingSwapsNoColumns() throws IOException {
+        append("claimed", parquet("SELECT 1L AS a, 2L AS b"));
+        commitDirectly("claimed", "b a");
+        List<Long> values = new ArrayList<>();
+
+        catchThrowable(() -> values.addAll(fromFlink(DECLARED, "claimed", "b", Map.of())));
+
+        assertThat(values).doesNotContain(20L);
+    }
+
+    @Test
+    @KnownBug("iceberg-old-versions-show-later-columns")
+    void aVersionFarBackHasOnlyItsOwnColumns() throws IOException {
+        append("far", parquet("SELECT 1L AS a"));
+        TableClient far = client.table("far");
+        far.alter(ADD_COLUMN);
+        for (int i = 0; i < 101; i++) {
+            far.commit(Actions.of(List.of(DataFile.of("absent-" + i, 1)), List.of()));
+        }
+
+        assertThat(fromSpark("SELECT * FROM far VERSION AS OF 1")).containsExactly("[1]");
     }
 
     @Test

@@ -41,6 +41,21 @@ public final class Fields {
         return type;
     }
 
+    /** The fields of a leaf's path, from its column down. */
+    public static List<Field> along(List<Field> columns, Leaf leaf) {
+        List<Field> along = new ArrayList<>();
+        List<Field> siblings = columns;
+        for (String name : leaf.path()) {
+            Field field = siblings.stream()
+                    .filter(each -> each.name().equals(name))
+                    .findFirst()
+                    .orElseThrow();
+            along.add(field);
+            siblings = field.type() instanceof DataType.Struct struct ? struct.fields() : List.of();
+        }
+        return along;
+    }
+
     /** The greatest {@link Field#mappingId}, which is 0 without column mapping. */
     public static int greatestMappingId(List<Field> fields) {
         return all(fields).stream().mapToInt(Field::mappingId).max().orElse(0);

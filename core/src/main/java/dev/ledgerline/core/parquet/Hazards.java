@@ -5,6 +5,7 @@ import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.parquet.Hazard.Cause;
 import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
@@ -13,100 +14,132 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
-/** Finds the columns of a data file that an engine which opens the file itself may silently misread. Immutable. */
+/**
+ * Finds the columns of a data file that an engine which opens the file itself is not known to read rightly. The Iceberg
+ * catalog, the export and {@code verify --data} all go by it. Immutable.
+ */
 public final class Hazards {
     /** Rewrites a file with Ledgerline's own reader, which converts each value exactly or refuses it. */
     public static final String REMEDY = "Copy its rows with 'ledgerline append', and remove it.";
 
     private static final long FIRST_MODERN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
-    private static final long FIRST_MODERN_MICROS =
-            TimeUnit.DAYS.toMicros(LocalDate.of(1900, 1, 1).toEpochDay());
+    private static final long FIRST_MODERN_MICROS = microsAt(1900, 1, 1);
+    private static final long FIRST_NANOSECOND_MICROS = microsAt(1677, 9, 22);
+    private static final long LAST_NANOSECOND_MICROS = microsAt(2262, 4, 11);
 
     private final TableDefinition table;
 
-    /** The leaves with dates or timestamps whose values come from the files. */
+    /** The leaves with dates or timestamps. */
     private final List<Leaf> times;
-
-    public enum Cause {
-        TYPE,
-        /** It harms only if the file {@link #mayHoldOldTimes}. */
-        CALENDAR,
-        /** It harms only a filter on the column. */
-        BOUNDS
-    }
-
-    /**
-     * What is wrong with one column.
-     *
-     * @param column its position in the table
-     * @param problem the rest of a sentence that starts with the file's name
-     */
-    public record Hazard(int column, Cause cause, String problem) {}
 
     public Hazards(TableDefinition table) {
         this.table = table;
-        times = table.leaves().stream()
-                .filter(leaf -> holdsTimes(leaf.type())
-                        && !table.partitionBy().contains(leaf.path().get(0)))
-                .toList();
+        times = table.leaves().stream().filter(leaf -> holdsTimes(leaf.type())).toList();
+    }
+
+    /** Whether an INT96 timestamp survives its conversion to nanoseconds. */
+    public static boolean fitsNanoseconds(long micros) {
+        return FIRST_NANOSECOND_MICROS <= micros && micros <= LAST_NANOSECOND_MICROS;
     }
 
     public List<Hazard> of(StoredFooter footer) {
         return footer.columns().map(file -> of(file, footer.origin())).orElse(List.of());
     }
 
-    private List<Hazard> of(StoredSchema file, Origin origin) {
+    /** Those of any file with this footer, whatever its values are. */
+    public List<Hazard> of(StoredSchema file, Origin origin) {
         List<Hazard> found = new ArrayList<>();
         for (int i = 0; i < table.schema().size(); i++) {
             int position = i;
             Field column = table.schema().get(position);
-            if (table.partitionBy().contains(column.name())) {
-                continue;
-            }
-            StoredTypes.misfit(file, column).ifPresent(how -> found.add(new Hazard(position, Cause.TYPE, how)));
-            List<StoredScalar> leaves =
-                    file.column(column.physicalName()).map(StoredColumn::leaves).orElse(List.of());
-            if (leaves.stream().anyMatch(leaf -> leaf.isInLegacyCalendar(origin))) {
-                String problem = "stores the column '%s' in Spark's legacy calendar, and its statistics do not rule out"
-                        + " a date before 1582 or a timestamp before 1900";
-                found.add(new Hazard(position, Cause.CALENDAR, problem.formatted(column.name())));
-            }
-            if (origin.misordersDecimals()
-                    && leaves.stream().anyMatch(leaf -> leaf.type() instanceof DataType.Decimal)) {
-                String problem = "is from Arrow before 4.0, so its footer may give the column '%s' false bounds";
-                found.add(new Hazard(position, Cause.BOUNDS, problem.formatted(column.name())));
-            }
+            boolean isPartition = table.partitionBy().contains(column.name());
+            inspect(file, origin, column, (cause, problem) -> {
+                // Under another spelling, a partition column merely counts as absent.
+                if (!isPartition || cause != Cause.SPELLING) {
+                    found.add(new Hazard(position, isPartition, cause, problem));
+                }
+            });
         }
         return found;
     }
 
-    /** Whether the table has a column that a calendar could matter to. */
-    public boolean hasTimes() {
-        return !times.isEmpty();
+    private static void inspect(StoredSchema file, Origin origin, Field column, BiConsumer<Cause, String> found) {
+        StoredColumn stored = file.column(column.physicalName()).orElse(null);
+        if (stored == null) {
+            return;
+        }
+        String stores = "stores the column '" + column.name() + "' ";
+        StoredTypes.misfit(file, column).ifPresent(problem -> found.accept(Cause.TYPE, problem));
+        StoredTypes.misspelling(file, column).ifPresent(problem -> found.accept(Cause.SPELLING, problem));
+        StoredTypes.formOutsideIceberg(file, column).ifPresent(problem -> found.accept(Cause.FORM, problem));
+        if (file.hasBareList(stored)) {
+            found.accept(Cause.BARE_LIST, stores + "with a repeated field that is not marked as a list");
+        }
+        if (stored.leaves().stream().anyMatch(leaf -> leaf.isInLegacyCalendar(origin))) {
+            found.accept(
+                    Cause.CALENDAR,
+                    stores + "in Spark's legacy calendar, and its statistics do not rule out a date before 1582 or a"
+                            + " timestamp before 1900");
+        }
+        if (stored.leaves().stream().anyMatch(leaf -> leaf.form() == StoredScalar.Form.INT96)) {
+            found.accept(
+                    Cause.FAR_INT96,
+                    stores + "as INT96, and its statistics do not rule out a time before 1677 or after 2262");
+        }
+        if (origin.mayMisorderDecimals() && stored.leaves().stream().anyMatch(StoredScalar::isDecimalInBytes)) {
+            found.accept(
+                    Cause.BOUNDS, stores + "as bytes, for which its writer may have put false bounds in the footer");
+        }
     }
 
-    /** Whether a file's committed statistics leave room for a value on which the calendars differ. */
-    public boolean mayHoldOldTimes(RowBatch files, int row) {
-        return times.stream().anyMatch(leaf -> mayBeOld(leaf, files, row));
+    /** Those that one file's committed statistics, from which contradictions were removed, do not rule out. */
+    public List<Hazard> standing(List<Hazard> hazards, RowBatch files, int row) {
+        return hazards.stream()
+                .filter(hazard -> !hazard.dependsOnValues() || mayHarm(hazard, files, row))
+                .toList();
     }
 
-    /** The same for one column. */
-    public boolean mayHoldOldTimes(RowBatch files, int row, int column) {
-        String name = table.schema().get(column).name();
-        return times.stream().anyMatch(leaf -> leaf.path().get(0).equals(name) && mayBeOld(leaf, files, row));
-    }
-
-    private static boolean mayBeOld(Leaf leaf, RowBatch files, int row) {
-        if (leaf.type().isScalar()) {
-            LongVector minima = files.longs(StreamId.min(leaf.ordinal(), Kind.LONG));
-            if (minima.isPresent(row)) {
-                return minima.get(row) < (leaf.type() == Primitive.DATE ? FIRST_MODERN_DAY : FIRST_MODERN_MICROS);
+    private boolean mayHarm(Hazard hazard, RowBatch files, int row) {
+        String name = table.schema().get(hazard.column()).name();
+        int partition = table.partitionBy().indexOf(name);
+        for (Leaf leaf : times) {
+            if (!leaf.path().get(0).equals(name)
+                    || (hazard.cause() == Cause.FAR_INT96 && leaf.type() == Primitive.DATE)) {
+                continue;
+            }
+            if (partition >= 0) {
+                LongVector values = files.longs(StreamId.partition(partition, Kind.LONG));
+                return values.isPresent(row) && !isWithinSafeRange(hazard.cause(), leaf, values, values, row);
+            }
+            boolean isBounded = leaf.type().isScalar()
+                    && isWithinSafeRange(
+                            hazard.cause(),
+                            leaf,
+                            files.longs(StreamId.min(leaf.ordinal(), Kind.LONG)),
+                            files.longs(StreamId.max(leaf.ordinal(), Kind.LONG)),
+                            row);
+            if (!isBounded && !holdsOnlyNulls(leaf, files, row)) {
+                return true;
             }
         }
+        return false;
+    }
+
+    private static boolean isWithinSafeRange(Cause cause, Leaf leaf, LongVector minima, LongVector maxima, int row) {
+        if (!minima.isPresent(row)) {
+            return false;
+        }
+        return cause == Cause.CALENDAR
+                ? minima.get(row) >= (leaf.type() == Primitive.DATE ? FIRST_MODERN_DAY : FIRST_MODERN_MICROS)
+                : fitsNanoseconds(minima.get(row)) && maxima.isPresent(row) && fitsNanoseconds(maxima.get(row));
+    }
+
+    private static boolean holdsOnlyNulls(Leaf leaf, RowBatch files, int row) {
         LongVector nulls = files.longs(StreamId.nullCount(leaf.ordinal()));
         LongVector records = files.longs(StreamId.NUM_RECORDS);
-        return !(nulls.isPresent(row) && records.isPresent(row) && nulls.get(row) == records.get(row));
+        return nulls.isPresent(row) && records.isPresent(row) && nulls.get(row) == records.get(row);
     }
 
     private static boolean holdsTimes(DataType type) {
@@ -118,5 +151,9 @@ public final class Hazards {
             return holdsTimes(array.elementType());
         }
         return type == Primitive.DATE || type == Primitive.TIMESTAMP || type == Primitive.TIMESTAMP_NTZ;
+    }
+
+    private static long microsAt(int year, int month, int day) {
+        return TimeUnit.DAYS.toMicros(LocalDate.of(year, month, day).toEpochDay());
     }
 }

@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
  * What a footer tells of the program that wrote the file.
  *
  * @param hasReliableStatistics whether the writer is known to get its bounds and null counts right
- * @param misordersDecimals whether it is known to get the bounds of decimals wrong
+ * @param mayMisorderDecimals unless it is known to get the bounds of decimals that it stores as bytes right
  * @param legacyCalendar whether dates and 64-bit timestamps are in Spark's legacy calendar
  * @param legacyInt96 whether INT96 timestamps are
  * @param timeZone the zone in which Spark wrote, which it records from version 3.2 on
  */
 public record Origin(
         boolean hasReliableStatistics,
-        boolean misordersDecimals,
+        boolean mayMisorderDecimals,
         boolean legacyCalendar,
         boolean legacyInt96,
         @Nullable String timeZone) {
@@ -27,7 +27,10 @@ public record Origin(
     static final Set<String> KEYS =
             Set.of(SPARK + "version", SPARK + "legacyDateTime", SPARK + "legacyINT96", SPARK + "timeZone");
 
-    private static final Pattern OLD_ARROW = Pattern.compile("parquet-cpp(-arrow version [0-3]\\.| version )");
+    /** Arrow before 4.0 compared their bytes without a sign, and Polars does so between pages. */
+    private static final Pattern ORDERS_DECIMALS =
+            Pattern.compile("parquet-mr|parquet-rs |delta-rs |DuckDB|parquet-cpp-arrow version (?![0-3]\\.)");
+
     private static final Pattern RELEASE = Pattern.compile("(?:(\\S+) version v?)?(\\d{1,6})\\.(\\d{1,3})");
 
     /**
@@ -38,13 +41,13 @@ public record Origin(
     private static final Map<String, Integer> FIRST_RELIABLE =
             Map.of("parquet-mr", release(1, 10), "parquet-cpp-arrow", release(12, 0), "DuckDB", release(1, 0));
 
-    public static Origin of(String createdBy, Map<String, String> metadata, boolean hasOnlyDeprecatedBounds) {
+    public static Origin of(String createdBy, Map<String, String> metadata, boolean hasUndefinedBounds) {
         Matcher writer = RELEASE.matcher(createdBy);
-        boolean reliable = !hasOnlyDeprecatedBounds
+        boolean reliable = !hasUndefinedBounds
                 && writer.lookingAt()
                 && writer.group(1) != null
                 && release(writer) >= FIRST_RELIABLE.getOrDefault(writer.group(1), Integer.MAX_VALUE);
-        boolean misorders = OLD_ARROW.matcher(createdBy).lookingAt();
+        boolean misorders = !ORDERS_DECIMALS.matcher(createdBy).lookingAt();
 
         Matcher spark = RELEASE.matcher(metadata.getOrDefault(SPARK + "version", ""));
         if (!spark.lookingAt()) {

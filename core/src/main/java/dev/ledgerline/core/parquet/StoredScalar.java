@@ -7,6 +7,7 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.Type;
 
 /**
  * A leaf of a Parquet schema.
@@ -77,6 +78,18 @@ public record StoredScalar(SchemaElement element, DataType type, Form form, Stri
 
     boolean isJson() {
         return element.getConverted_type() == ConvertedType.JSON;
+    }
+
+    boolean isInMilliseconds() {
+        LogicalType logical = element.getLogicalType();
+        return (logical != null && logical.isSetTIMESTAMP())
+                ? logical.getTIMESTAMP().getUnit().isSetMILLIS()
+                : element.getConverted_type() == ConvertedType.TIMESTAMP_MILLIS;
+    }
+
+    /** Such a number has a sign, which a writer that compares bytes overlooks. */
+    boolean isDecimalInBytes() {
+        return type instanceof DataType.Decimal && element.getType() != Type.INT32 && element.getType() != Type.INT64;
     }
 
     /** The digits after the point, if it is a decimal. */

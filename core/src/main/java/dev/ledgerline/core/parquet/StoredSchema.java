@@ -3,9 +3,11 @@ package dev.ledgerline.core.parquet;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.LogicalType;
@@ -17,12 +19,18 @@ public final class StoredSchema {
     private final List<StoredColumn> columns = new ArrayList<>();
     private final List<Integer> fieldIds = new ArrayList<>();
     private final List<StoredScalar> leaves = new ArrayList<>();
+    private final Set<String> withBareLists = new HashSet<>();
+    private boolean sawBareList;
 
     public StoredSchema(List<SchemaElement> depthFirst) {
         elements = depthFirst.iterator();
         for (int left = elements.next().getNum_children(); left > 0; left--) {
             leaves.clear();
+            sawBareList = false;
             Field field = field();
+            if (sawBareList) {
+                withBareLists.add(field.name());
+            }
             columns.add(new StoredColumn(columns.size(), field, leaves));
         }
     }
@@ -53,6 +61,11 @@ public final class StoredSchema {
         return fieldIds;
     }
 
+    /** Whether a field in the column is repeated outside any list or map, as Protocol Buffers have it. */
+    boolean hasBareList(StoredColumn column) {
+        return withBareLists.contains(column.name());
+    }
+
     public static boolean isList(SchemaElement element) {
         return element.getConverted_type() == ConvertedType.LIST
                 || (element.isSetLogicalType() && element.getLogicalType().isSetLIST());
@@ -72,6 +85,7 @@ public final class StoredSchema {
             fieldIds.add(element.getField_id());
         }
         boolean repeated = element.getRepetition_type() == FieldRepetitionType.REPEATED;
+        sawBareList |= repeated;
         return Field.of(element.getName(), repeated ? new DataType.Array(type, true) : type);
     }
 

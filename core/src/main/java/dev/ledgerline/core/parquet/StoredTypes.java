@@ -6,6 +6,7 @@ import dev.ledgerline.api.schema.Field;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Engines take a file's numbers for the table's type, so a decimal of another scale, for one, changes its value. */
@@ -19,41 +20,104 @@ public final class StoredTypes {
 
     private StoredTypes() {}
 
+    /** Says what is wrong with a stored leaf for the table's type, or gives null. */
+    private interface LeafRule {
+        @Nullable
+        String problem(StoredScalar leaf, DataType wanted, String name);
+    }
+
     /** How a file stores the column otherwise than as its type, as the rest of a sentence that starts with the file. */
     public static Optional<String> misfit(StoredSchema file, Field column) {
+        return find(
+                file, column, (leaf, wanted, name) -> fits(leaf, wanted) ? null : describe(name, leaf.name(), wanted));
+    }
+
+    /**
+     * Likewise, for a form that Iceberg's format lacks. Its Java readers decode a column as if they had written it, so
+     * they take milliseconds for microseconds, and 16 bytes of text for a UUID.
+     */
+    static Optional<String> formOutsideIceberg(StoredSchema file, Field column) {
+        return find(file, column, (leaf, wanted, name) -> {
+            if (leaf.isInMilliseconds()) {
+                return describe(name, "timestamp in milliseconds", wanted);
+            } else if (wanted != Primitive.STRING && wanted != Primitive.BINARY) {
+                return null;
+            }
+            boolean isFixed = leaf.element().getType() == Type.FIXED_LEN_BYTE_ARRAY;
+            return leaf.type() == wanted && !isFixed
+                    ? null
+                    : describe(name, leaf.name() + (isFixed ? " of a fixed length" : ""), wanted);
+        });
+    }
+
+    /** Likewise, for a name at any depth that differs from the table's in letter case. */
+    static Optional<String> misspelling(StoredSchema file, Field column) {
+        List<Field> candidates = file.columns().stream()
+                .filter(stored -> stored.name().equalsIgnoreCase(column.physicalName()))
+                .map(stored -> Field.of(stored.name(), stored.type()))
+                .toList();
+        return misspelling(new DataType.Struct(candidates), new DataType.Struct(List.of(column)));
+    }
+
+    private static Optional<String> misspelling(DataType stored, DataType wanted) {
+        if (stored instanceof DataType.Array array && wanted instanceof DataType.Array other) {
+            return misspelling(array.elementType(), other.elementType());
+        } else if (stored instanceof DataType.Map map && wanted instanceof DataType.Map other) {
+            return misspelling(map.keyType(), other.keyType())
+                    .or(() -> misspelling(map.valueType(), other.valueType()));
+        } else if (stored instanceof DataType.Struct struct && wanted instanceof DataType.Struct other) {
+            for (Field field : struct.fields()) {
+                Optional<String> found = counterpart(field, other.fields())
+                        .flatMap(known -> known.physicalName().equals(field.name())
+                                ? misspelling(field.type(), known.type())
+                                : Optional.of("spells the column '%s' as '%s'"
+                                        .formatted(known.physicalName(), field.name())));
+                if (found.isPresent()) {
+                    return found;
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<String> find(StoredSchema file, Field column, LeafRule rule) {
         return file.column(column.physicalName())
-                .map(stored -> misfit(stored.type(), stored.leaves().iterator(), column.type(), column.name()));
+                .map(stored -> find(stored.type(), stored.leaves().iterator(), column.type(), column.name(), rule));
     }
 
     /** @param wanted null for a field that the table lacks, whose leaves are only passed over */
-    private static @Nullable String misfit(
-            DataType stored, Iterator<StoredScalar> leaves, @Nullable DataType wanted, String name) {
+    private static @Nullable String find(
+            DataType stored, Iterator<StoredScalar> leaves, @Nullable DataType wanted, String name, LeafRule rule) {
         if (stored.isScalar()) {
             StoredScalar leaf = leaves.next();
-            return wanted == null || fits(leaf, wanted) ? null : describe(name, leaf.name(), wanted);
+            return wanted == null ? null : rule.problem(leaf, wanted, name);
         } else if (wanted != null && !stored.getClass().isInstance(wanted)) {
             return describe(name, stored.toString(), wanted);
         } else if (stored instanceof DataType.Array array) {
             DataType element = wanted instanceof DataType.Array other ? other.elementType() : null;
-            return misfit(array.elementType(), leaves, element, name);
+            return find(array.elementType(), leaves, element, name, rule);
         } else if (stored instanceof DataType.Map map) {
             DataType.Map other = (DataType.Map) wanted;
-            String key = misfit(map.keyType(), leaves, other == null ? null : other.keyType(), name);
-            return key != null ? key : misfit(map.valueType(), leaves, other == null ? null : other.valueType(), name);
+            String key = find(map.keyType(), leaves, other == null ? null : other.keyType(), name, rule);
+            return key != null
+                    ? key
+                    : find(map.valueType(), leaves, other == null ? null : other.valueType(), name, rule);
         }
         List<Field> known = wanted instanceof DataType.Struct struct ? struct.fields() : List.of();
         for (Field field : ((DataType.Struct) stored).fields()) {
-            DataType type = known.stream()
-                    .filter(each -> each.physicalName().equalsIgnoreCase(field.name()))
-                    .map(Field::type)
-                    .findFirst()
-                    .orElse(null);
-            String misfit = misfit(field.type(), leaves, type, name + "." + field.name());
-            if (misfit != null) {
-                return misfit;
+            DataType type = counterpart(field, known).map(Field::type).orElse(null);
+            String problem = find(field.type(), leaves, type, name + "." + field.name(), rule);
+            if (problem != null) {
+                return problem;
             }
         }
         return null;
+    }
+
+    private static Optional<Field> counterpart(Field stored, List<Field> known) {
+        return known.stream()
+                .filter(each -> each.physicalName().equalsIgnoreCase(stored.name()))
+                .findFirst();
     }
 
     private static boolean fits(StoredScalar leaf, DataType wanted) {

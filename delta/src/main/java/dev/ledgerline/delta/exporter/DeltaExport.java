@@ -86,8 +86,7 @@ public final class DeltaExport {
         }
         long files = view.files().stream().mapToLong(MaskedRun::liveRows).sum();
         ReaderCheck check = checkFiles();
-        DeltaSchema schema =
-                new DeltaSchema(view.definition(), check.misleadingPath() != null, check.respelledPath() != null);
+        DeltaSchema schema = new DeltaSchema(view.definition(), check);
         long now = resources.platform().nowMillis();
         List<Map<String, Object>> header =
                 List.of(Map.of("protocol", schema.protocol()), Map.of("metaData", schema.metadata(now)));

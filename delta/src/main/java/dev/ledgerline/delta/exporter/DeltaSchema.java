@@ -22,18 +22,24 @@ final class DeltaSchema {
     private final List<Field> columns;
     private int greatestId;
 
-    /**
-     * @param misleadingPaths turns column mapping on, under which no reader may take values from paths
-     * @param barsDeltaRsWrites asks writers for a feature that changes nothing, and that delta-rs lacks
-     */
-    DeltaSchema(TableDefinition table, boolean misleadingPaths, boolean barsDeltaRsWrites) {
+    /** @param files has inspected all of them */
+    DeltaSchema(TableDefinition table, ReaderCheck files) {
         this.table = table;
-        this.barsDeltaRsWrites = barsDeltaRsWrites;
-        mapped = misleadingPaths
+        barsDeltaRsWrites = files.respelledPath() != null;
+        // Under column mapping no reader may take values from paths.
+        mapped = files.misleadingPath() != null
                 || Fields.all(table.schema()).stream()
                         .anyMatch(field -> !field.physicalName().equals(field.name()));
         greatestId = Fields.greatestMappingId(table.schema());
-        columns = Fields.map(table.schema(), this::exported);
+        columns = Fields.map(table.schema(), this::exported).stream()
+                .map(column -> files.columnsWithNulls().contains(column.name()) ? allowingNulls(column) : column)
+                .toList();
+    }
+
+    /** Spark makes up a value for a null where the schema allows none. */
+    private static Field allowingNulls(Field column) {
+        return Fields.map(List.of(column), field -> new Field(field.name(), field.type(), true, field.metadata()))
+                .get(0);
     }
 
     /** The same leaves in the same order, under the names that a log's statistics use. */
@@ -59,6 +65,7 @@ final class DeltaSchema {
         List<String> writerFeatures = new ArrayList<>(features);
         writerFeatures.add("invariants");
         if (barsDeltaRsWrites) {
+            // It changes nothing, and delta-rs lacks it.
             writerFeatures.add("domainMetadata");
         }
         if (features.isEmpty()) {

@@ -2,20 +2,28 @@ package dev.ledgerline.delta.exporter;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.Fields;
+import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.Rounding;
 import dev.ledgerline.core.action.ValueCodec;
+import dev.ledgerline.core.parquet.Hazard;
 import dev.ledgerline.core.parquet.Hazards;
 import dev.ledgerline.core.parquet.HiveFolders;
 import dev.ledgerline.core.parquet.StoredFooter;
 import dev.ledgerline.core.run.Contradictions;
+import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.delta.log.LogPaths;
+import dev.ledgerline.delta.parquet.Int96Values;
+import dev.ledgerline.delta.parquet.ParquetInput;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +33,9 @@ final class ReaderCheck {
     /** Polars passes over a folder with two equals signs. */
     private static final Pattern UNPARSED_FOLDER = Pattern.compile("[^/]*=[^/]*=[^/]*/");
 
+    private final TableDefinition table;
+    private final List<Leaf> requiredLeaves;
+    private final Set<String> columnsWithNulls = ConcurrentHashMap.newKeySet();
     private final Store ownFolder;
     private final Store importedFolder;
     private final String target;
@@ -35,6 +46,10 @@ final class ReaderCheck {
     private final AtomicReference<@Nullable String> respelledPath = new AtomicReference<>();
 
     ReaderCheck(TableDefinition table, Store ownFolder, Store importedFolder, String target) {
+        this.table = table;
+        requiredLeaves = table.leaves().stream()
+                .filter(leaf -> Fields.along(table.schema(), leaf).stream().anyMatch(field -> !field.nullable()))
+                .toList();
         this.ownFolder = ownFolder;
         this.importedFolder = importedFolder;
         this.target = target;
@@ -57,31 +72,65 @@ final class ReaderCheck {
         return misleadingPath.get();
     }
 
-    /** Refuses a file whose values a reader may get wrong. */
+    /** The columns with a required field that some file is not known to fill. */
+    Set<String> columnsWithNulls() {
+        return columnsWithNulls;
+    }
+
+    /** Refuses a file whose values a reader may get wrong, and notes what the log can make up for. */
     void inspect(RowBatch files) {
         Contradictions.removeFrom(files);
         for (int row = 0; row < files.rows(); row++) {
-            requireNoHazard(files, row);
+            StoredFooter footer = StoredFooter.of(
+                    folderOf(files, row), files.paths().text(row), files.sizes().get(row), Integer.MAX_VALUE);
+            if (footer != null) {
+                requireNoHazard(footer, files, row);
+            }
             if (LogPaths.isRespelledByDeltaRs(LogPaths.uriOf(target, locationOf(files, row)))) {
                 respelledPath.set(locationOf(files, row));
             }
-            if (!partitionColumns.isEmpty() && misleadingPath() == null && misleads(files, row)) {
+            if (!partitionColumns.isEmpty() && misleadingPath() == null && misleads(footer, files, row)) {
                 misleadingPath.set(locationOf(files, row));
+            }
+            for (Leaf leaf : requiredLeaves) {
+                if (mayHoldNulls(leaf, files, row)) {
+                    columnsWithNulls.add(leaf.path().get(0));
+                }
             }
         }
     }
 
-    private void requireNoHazard(RowBatch files, int row) {
-        StoredFooter footer = footerOf(files, row);
-        for (Hazards.Hazard hazard : footer == null ? List.<Hazards.Hazard>of() : hazards.of(footer)) {
-            if (hazard.cause() != Hazards.Cause.CALENDAR || hazards.mayHoldOldTimes(files, row, hazard.column())) {
+    private void requireNoHazard(StoredFooter footer, RowBatch files, int row) {
+        for (Hazard hazard : hazards.standing(hazards.of(footer), files, row)) {
+            boolean harms = hazard.harms(Hazard.Engine.DELTA_ON_SPARK) || hazard.harms(Hazard.Engine.DELTA_RS);
+            if (harms && !valuesRuleOut(hazard, files, row)) {
                 throw LedgerlineException.badRequest("%s %s, so Delta Lake's readers may give wrong rows for it. %s"
                         .formatted(locationOf(files, row), hazard.problem(), Hazards.REMEDY));
             }
         }
     }
 
-    private boolean misleads(RowBatch files, int row) {
+    /** Spark writes INT96 by default, and keeps no statistics of arrays, maps or late columns. */
+    private boolean valuesRuleOut(Hazard hazard, RowBatch files, int row) {
+        return hazard.cause() == Hazard.Cause.FAR_INT96
+                && Int96Values.allMatch(
+                        new ParquetInput(folderOf(files, row), files.paths().text(row)),
+                        table.schema().get(hazard.column()).physicalName(),
+                        Hazards::fitsNanoseconds);
+    }
+
+    private boolean mayHoldNulls(Leaf leaf, RowBatch files, int row) {
+        int partition = table.partitionBy().indexOf(leaf.path().get(0));
+        if (partition >= 0) {
+            return !files.vector(
+                            StreamId.partition(partition, codecs.get(partition).kind()))
+                    .isPresent(row);
+        }
+        LongVector nulls = files.longs(StreamId.nullCount(leaf.ordinal()));
+        return !nulls.isPresent(row) || nulls.get(row) > 0;
+    }
+
+    private boolean misleads(@Nullable StoredFooter footer, RowBatch files, int row) {
         String path = files.paths().text(row);
         boolean repeatsSign = path.indexOf('=') != path.lastIndexOf('=');
         Map<String, @Nullable String> stated =
@@ -91,7 +140,7 @@ final class ReaderCheck {
             Vector values = files.vector(StreamId.partition(i, codecs.get(i).kind()));
             boolean wrong = stated.containsKey(column.name())
                     ? !isSame(codecs.get(i), stated.get(column.name()), values, row)
-                    : values.isPresent(row) && isReadWithout(column, files, row);
+                    : values.isPresent(row) && isReadWithout(column, footer, files, row);
             if (wrong) {
                 return true;
             }
@@ -113,18 +162,13 @@ final class ReaderCheck {
     }
 
     /** Without a folder, Polars takes the file's own column. It fails on a file outside the log's folder. */
-    private boolean isReadWithout(Field column, RowBatch files, int row) {
-        StoredFooter footer = locationOf(files, row).startsWith(target + "/") ? footerOf(files, row) : null;
+    private boolean isReadWithout(Field column, @Nullable StoredFooter footer, RowBatch files, int row) {
         return footer != null
+                && locationOf(files, row).startsWith(target + "/")
                 && footer.columns()
                         .flatMap(schema -> schema.column(column.name()))
                         .filter(stored -> stored.name().equals(column.name()))
                         .isEmpty();
-    }
-
-    private @Nullable StoredFooter footerOf(RowBatch files, int row) {
-        return StoredFooter.of(
-                folderOf(files, row), files.paths().text(row), files.sizes().get(row), Integer.MAX_VALUE);
     }
 
     private String locationOf(RowBatch files, int row) {

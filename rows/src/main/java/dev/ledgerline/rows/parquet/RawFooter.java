@@ -70,6 +70,9 @@ public final class RawFooter {
 
     private final TProtocol thrift;
 
+    /** Without them, Parquet leaves the meaning of bounds undefined. */
+    private boolean hasColumnOrders;
+
     private RawFooter(byte[] footer) throws TException {
         thrift = new TCompactProtocol(
                 new TIOStreamTransport(new ByteArrayInputStream(footer)), footer.length, footer.length);
@@ -79,6 +82,10 @@ public final class RawFooter {
                 case 4 -> elements(this::rowGroup);
                 case 5 -> elements(this::keyValue);
                 case 6 -> createdBy = thrift.readString();
+                case 7 -> {
+                    hasColumnOrders = true;
+                    skip(field);
+                }
                 default -> skip(field);
             }
         });
@@ -106,7 +113,8 @@ public final class RawFooter {
     }
 
     public ParquetFile.Layout layout() {
-        return new ParquetFile.Layout(schema, Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds));
+        return new ParquetFile.Layout(
+                schema, Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds || !hasColumnOrders));
     }
 
     /** The bytes that end a file after a footer of this length. */

@@ -17,17 +17,19 @@ import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Types;
 import dev.ledgerline.rows.parquet.ParquetGroup;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Finds data files that are missing, have another size, cannot be read, are mistyped, or have false statistics. */
+/** Finds data files that are missing, have another size, cannot be read, are mistyped, or are falsely described. */
 public final class ParquetCheck implements DataFileCheck {
     private static final String RESTORE = " Put the file back from a backup, or remove it with 'ledgerline commit'.";
 
     @Override
-    public List<String> problemsOf(TableInfo table, List<DataFile> files) {
+    public List<String> problemsOf(TableInfo table, List<DataFile> files, Consumer<String> notices) {
         TableFolder folder = new TableFolder(table.location());
         List<String> problems = new ArrayList<>();
         List<DataFile> present = new ArrayList<>();
@@ -47,22 +49,29 @@ public final class ParquetCheck implements DataFileCheck {
         }
         for (List<DataFile> batch : TableFolder.batches(present)) {
             try (Engine engine = Engine.open()) {
-                read(engine, table.definition(), folder.fetch(batch, engine.scratch()), problems);
+                read(engine, table.definition(), folder.fetch(batch, engine.scratch()), problems, notices);
             }
         }
         return problems;
     }
 
     /** One unreadable file fails the query for all, so the files are halved until it is alone. */
-    private static void read(Engine engine, TableDefinition table, List<LocalFile> files, List<String> problems) {
+    private static void read(
+            Engine engine,
+            TableDefinition table,
+            List<LocalFile> files,
+            List<String> problems,
+            Consumer<String> notices) {
         try {
-            problems.addAll(problemsOf(engine, table, files));
+            List<String> noticed = new ArrayList<>();
+            problems.addAll(problemsOf(engine, table, files, noticed::add));
+            noticed.forEach(notices);
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.TOO_LARGE) {
                 throw e;
             } else if (files.size() > 1) {
-                read(engine, table, files.subList(0, files.size() / 2), problems);
-                read(engine, table, files.subList(files.size() / 2, files.size()), problems);
+                read(engine, table, files.subList(0, files.size() / 2), problems, notices);
+                read(engine, table, files.subList(files.size() / 2, files.size()), problems, notices);
             } else {
                 String name = files.get(0).location();
                 problems.add(
@@ -73,8 +82,10 @@ public final class ParquetCheck implements DataFileCheck {
         }
     }
 
-    private static List<String> problemsOf(Engine engine, TableDefinition table, List<LocalFile> files) {
+    private static List<String> problemsOf(
+            Engine engine, TableDefinition table, List<LocalFile> files, Consumer<String> notices) {
         List<String> problems = new ArrayList<>();
+        EngineCheck engines = new EngineCheck(table);
         List<ParquetGroup> wellTyped = new ArrayList<>();
         for (ParquetGroup group : new FileScan(engine, table, files).groups()) {
             Optional<String> mistyped = mistypedColumn(table, group.schema());
@@ -83,6 +94,8 @@ public final class ParquetCheck implements DataFileCheck {
                         .forEach(file -> problems.add(file.name() + ": " + mistyped.get() + ". " + FileScan.REMEDY));
             } else {
                 wellTyped.add(group);
+                problems.addAll(PartitionCheck.falsehoods(engine, table, files, group));
+                engines.inspect(files, group, problems::add, notices);
             }
         }
         if (!wellTyped.isEmpty()) {
@@ -90,9 +103,23 @@ public final class ParquetCheck implements DataFileCheck {
             List<Integer> numbers = wellTyped.stream()
                     .flatMap(group -> group.positions().stream())
                     .toList();
-            problems.addAll(new StatisticsCheck(measured).falsehoods(engine, files, numbers));
+            problems.addAll(new StatisticsCheck(table, measured).falsehoods(engine, files, numbers));
         }
+        files.parallelStream()
+                .map(ParquetCheck::damageIn)
+                .flatMap(Optional::stream)
+                .forEachOrdered(problems::add);
         return problems;
+    }
+
+    private static Optional<String> damageIn(LocalFile file) {
+        try {
+            return PageChecksums.damagedColumn(file.path())
+                    .map(column ->
+                            file.location() + ": a page of '" + column + "' does not match its checksum." + RESTORE);
+        } catch (IOException e) {
+            return Optional.of(file.location() + " cannot be read (" + e.getMessage() + ")." + RESTORE);
+        }
     }
 
     /** A query would convert the values that fit, but other engines do not. */

@@ -7,7 +7,10 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.Leaf;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.RowStatistics;
@@ -32,6 +35,7 @@ final class StatisticsCheck {
             Json.mapper().reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
     private final RowStatistics measured;
+    private final List<Leaf> required;
     private final List<Claim> claims = new ArrayList<>();
 
     /**
@@ -43,8 +47,11 @@ final class StatisticsCheck {
      */
     private record Claim(List<String> path, String title, String actual, UnaryOperator<String> isFalse) {}
 
-    StatisticsCheck(RowStatistics measured) {
+    StatisticsCheck(TableDefinition table, RowStatistics measured) {
         this.measured = measured;
+        required = measured.leaves().stream()
+                .filter(leaf -> Fields.along(table.schema(), leaf).stream().noneMatch(Field::nullable))
+                .toList();
         addCount(List.of("numRecords"), "the number of rows", "records");
         for (Leaf leaf : measured.leaves()) {
             String of = " of '" + leaf.name() + "'";
@@ -68,16 +75,24 @@ final class StatisticsCheck {
     List<String> falsehoods(Engine engine, List<LocalFile> files, List<Integer> numbers) {
         StringJoiner columns = new StringJoiner(", ").add("file INTEGER");
         StringJoiner firstFalse = new StringJoiner(" ", "CASE ", " END");
+        for (Leaf leaf : required) {
+            firstFalse.add("WHEN %s > 0 THEN %s"
+                    .formatted(
+                            RowStatistics.nulls(leaf),
+                            Sql.text("it holds a null in '" + leaf.name()
+                                    + "', which allows none. Write its rows anew with a value, and remove it.")));
+        }
         for (int i = 0; i < claims.size(); i++) {
             Claim claim = claims.get(i);
             String text = "claim" + i;
             columns.add(text + " VARCHAR");
-            firstFalse.add("WHEN %s THEN concat(%s, %s, ', but its rows give ', %s)"
+            firstFalse.add("WHEN %s THEN concat(%s, %s, ', but its rows give ', %s, %s)"
                     .formatted(
                             claim.isFalse.apply(text),
                             Sql.text(claim.title + " was committed as "),
                             text,
-                            claim.actual));
+                            claim.actual,
+                            Sql.text(REMEDY)));
         }
         String committed = engine.fill(columns.toString(), rows -> {
             for (int number : numbers) {
@@ -92,7 +107,7 @@ final class StatisticsCheck {
         return engine.list(
                 "SELECT file, %s AS problem FROM %s LEFT JOIN (%s) USING (file) WHERE problem IS NOT NULL ORDER BY file"
                         .formatted(firstFalse, committed, measured.select()),
-                row -> files.get(row.getInt(1)).location() + ": " + row.getString(2) + REMEDY);
+                row -> files.get(row.getInt(1)).location() + ": " + row.getString(2));
     }
 
     /** A file without rows has no measures. */

@@ -2,8 +2,14 @@ package dev.ledgerline.rows.verify;
 
 import static dev.ledgerline.rows.Schemas.table;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.TestCluster;
 import dev.ledgerline.rows.append.AppendOptions;
@@ -12,9 +18,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,16 +114,58 @@ class ParquetCheckTest {
         }
     }
 
+    @Test
+    void aMisspelledColumnIsAProblemAndAFormThatOnlyOneEngineMisreadsIsANotice() {
+        cluster.client.create("u", table("id long; seen timestamp_ntz"));
+        cluster.putParquet("u", "capital", "SELECT 1::BIGINT AS ID");
+        cluster.putParquet("u", "millis", "SELECT '2026-12-01'::TIMESTAMP_MS AS seen");
+        List.of("capital", "millis").forEach(path -> cluster.commit("u", path, null));
+        List<String> notices = new ArrayList<>();
+
+        assertThat(problems(cluster, "u", notices::add))
+                .singleElement()
+                .asString()
+                .contains("/capital spells the column 'id' as 'ID'");
+        assertThat(notices).singleElement().asString().contains("/millis", "milliseconds", "Iceberg for Java");
+    }
+
+    @Test
+    void aFalsePartitionValueAndANullInARequiredColumnAreFound() throws IOException {
+        Field id = new Field("id", DataType.Primitive.LONG, false, Map.of());
+        cluster.client.create(
+                "u", TableDefinition.of(List.of(id, Field.of("p", DataType.Primitive.STRING)), List.of("p")));
+        Map<String, String> files = Map.of(
+                "sound", "SELECT 1::BIGINT AS id, 'a' AS p",
+                "bare", "SELECT 1::BIGINT AS id",
+                "mixed", "SELECT 1::BIGINT AS id, unnest(['a', 'b']) AS p",
+                "null", "SELECT NULL::BIGINT AS id, 'a' AS p");
+        for (Map.Entry<String, String> file : files.entrySet()) {
+            long size = Files.size(Path.of(cluster.putParquet("u", file.getKey(), file.getValue())));
+            DataFile entry = DataFile.of(file.getKey(), size).withPartitionValues(Map.of("p", "a"));
+            cluster.client.table("u").commit(Actions.of(List.of(entry), List.of()));
+        }
+
+        assertThat(problems(cluster, "u", notice -> fail(notice)).stream().sorted())
+                .satisfiesExactly(
+                        problem -> assertThat(problem).contains("/mixed: its rows have other values of [p]"),
+                        problem -> assertThat(problem).contains("/null: it holds a null in 'id'"));
+    }
+
     private void commit(String path, String select, @Nullable String statistics) {
         cluster.putParquet("t", path, select);
         cluster.commit("t", path, statistics == null ? null : statistics.replace('\'', '"'));
     }
 
     private static List<String> problems(TestCluster cluster) {
-        TableClient table = cluster.client.table("t");
+        return problems(cluster, "t", notice -> fail(notice));
+    }
+
+    private static List<String> problems(TestCluster cluster, String name, Consumer<String> notices) {
+        TableClient table = cluster.client.table(name);
         return new ParquetCheck()
                 .problemsOf(
                         table.describe(),
-                        table.plan(PlanRequest.ALL.withStats(true)).toList());
+                        table.plan(PlanRequest.ALL.withStats(true)).toList(),
+                        notices);
     }
 }

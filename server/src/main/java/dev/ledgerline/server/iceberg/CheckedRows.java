@@ -1,6 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
-import dev.ledgerline.core.parquet.Hazards;
+import dev.ledgerline.core.parquet.Hazard;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +63,7 @@ final class CheckedRows {
         return rows;
     }
 
-    synchronized List<Hazards.Hazard> hazardsOf(int row) {
+    synchronized List<Hazard> hazardsOf(int row) {
         return byGaps.entrySet().stream()
                 .filter(group -> group.getValue().contains(row))
                 .flatMap(group -> group.getKey().hazards().stream())

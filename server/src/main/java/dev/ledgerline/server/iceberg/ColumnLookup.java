@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.parquet.Hazards;
+import dev.ledgerline.core.parquet.Hazard;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -32,8 +32,8 @@ final class ColumnLookup {
     /**
      * A field of the table, or a member of a list or map.
      *
-     * @param mustBeFound false where a miss does no silent harm: a partition column's value comes with the task, and a
-     *     member that is not found fails the query
+     * @param mustBeFound false where a miss need not stop every plan: a partition column's value comes with the task, and
+     *     a member with another id is a hazard of its column alone
      */
     private record Expected(
             int id,
@@ -48,9 +48,9 @@ final class ColumnLookup {
      *
      * @param misplaced those that a reader by position would
      * @param absent the partition columns that the file does not hold
-     * @param hazards what all readers would, although they find the column
+     * @param hazards what readers would, although they find the column
      */
-    record Gaps(BitSet misplaced, BitSet absent, List<Hazards.Hazard> hazards) {
+    record Gaps(BitSet misplaced, BitSet absent, List<Hazard> hazards) {
         private static final int HAZARD_BYTES = 512;
 
         long bytes() {
@@ -67,20 +67,25 @@ final class ColumnLookup {
                 .toList();
     }
 
-    /** What Iceberg would get wrong, as the rest of a sentence that starts with the file's name. */
+    /** What Iceberg would get wrong by the file's ids, as the rest of a sentence that starts with the file's name. */
     Optional<String> misreading(FileColumn file) {
+        if (!file.hasIds()) {
+            return Optional.empty();
+        }
         IdentityHashMap<FileColumn, Expected> byName = new IdentityHashMap<>();
         pair(file, row, byName);
-        boolean byId = file.hasIds();
         return file.descendants()
-                .map(column ->
-                        byId ? misreadById(column, byName.get(column)) : misreadByName(column, byName.get(column)))
+                .map(column -> misreadById(column, byName.get(column)))
                 .filter(Objects::nonNull)
                 .findFirst();
     }
 
-    Gaps gaps(FileColumn file, List<Hazards.Hazard> hazards) {
+    Gaps gaps(FileColumn file, List<Hazard> ofValues) {
         boolean byId = file.hasIds();
+        List<Hazard> hazards = new ArrayList<>(ofValues);
+        if (byId) {
+            findForeignMembers(file, hazards);
+        }
         BitSet absent = new BitSet();
         for (int i = 0; i < columns.size(); i++) {
             Expected column = columns.get(i);
@@ -129,10 +134,22 @@ final class ColumnLookup {
                 : null;
     }
 
-    private static @Nullable String misreadByName(FileColumn column, @Nullable Expected expected) {
-        return expected != null && expected.mustBeFound && !column.name().equals(expected.name)
-                ? "spells the column '%s' as '%s'".formatted(expected.name, column.name())
-                : null;
+    /** PyIceberg reads an array or a map as null if it has such a member. */
+    private void findForeignMembers(FileColumn file, List<Hazard> found) {
+        IdentityHashMap<FileColumn, Expected> byName = new IdentityHashMap<>();
+        pair(file, row, byName);
+        for (FileColumn column : file.children()) {
+            for (FileColumn part : column.descendants().toList()) {
+                Expected expected = byName.get(part);
+                if (expected != null && part.id() != null && part.id() != expected.id) {
+                    String problem =
+                            "has the Parquet field ids of another table ('%s' in '%s' has %d there, and %d here)"
+                                    .formatted(part.name(), column.name(), part.id(), expected.id);
+                    found.add(new Hazard(columns.indexOf(byName.get(column)), false, Hazard.Cause.MEMBER_IDS, problem));
+                    break;
+                }
+            }
+        }
     }
 
     private static void pair(FileColumn column, Expected expected, IdentityHashMap<FileColumn, Expected> pairs) {

@@ -3,8 +3,8 @@ package dev.ledgerline.server.iceberg;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.core.parquet.Hazard;
 import dev.ledgerline.core.parquet.Hazards;
-import dev.ledgerline.core.parquet.Hazards.Hazard;
 import dev.ledgerline.core.parquet.StoredFooter;
 import dev.ledgerline.core.plan.Selection;
 import dev.ledgerline.core.run.BlockReader;
@@ -75,11 +75,7 @@ final class FileCheck {
     /** @param filtered the columns of the filter, which need not be among the {@code selected} ones */
     CheckedPage requireReadable(Collection<Selection> files, BitSet selected, BitSet filtered) {
         Map<RunId, CheckedRows> checked = check(files);
-        requireNoHazard(
-                files,
-                checked,
-                hazard -> filtered.get(hazard.column())
-                        || (selected.get(hazard.column()) && hazard.cause() != Hazards.Cause.BOUNDS));
+        requireNoHazard(files, checked, hazard -> matters(hazard, selected, filtered));
         if (reader == Reader.PYICEBERG) {
             requirePartitionValues(files, checked, selected, filtered);
             return new CheckedPage(checked, Map.of());
@@ -94,6 +90,14 @@ final class FileCheck {
                     .or(found.rows());
         }
         return new CheckedPage(checked, misplaced);
+    }
+
+    private boolean matters(Hazard hazard, BitSet selected, BitSet filtered) {
+        Hazard.Engine engine = reader == Reader.PYICEBERG ? Hazard.Engine.PYICEBERG : Hazard.Engine.ICEBERG_FOR_JAVA;
+        return hazard.harms(engine)
+                && (hazard.cause() == Hazard.Cause.SPELLING
+                        || filtered.get(hazard.column())
+                        || (selected.get(hazard.column()) && hazard.cause() != Hazard.Cause.BOUNDS));
     }
 
     private Map<RunId, CheckedRows> check(Collection<Selection> files) {
@@ -221,25 +225,21 @@ final class FileCheck {
                 if (!file.counted) {
                     file.passed.addRecordCount(file.row, footer.records());
                 }
-                file.passed.add(file.row, withoutModernTimes(gaps, file));
+                file.passed.add(file.row, withoutRuledOut(gaps, file));
             }
         });
         batch.clear();
     }
 
-    /** Most files in the legacy calendar hold no value that is old enough for it to matter. */
-    private ColumnLookup.Gaps withoutModernTimes(ColumnLookup.Gaps gaps, Planned file) {
-        if (gaps.hazards().stream().noneMatch(hazard -> hazard.cause() == Hazards.Cause.CALENDAR)) {
+    /** Most files in the legacy calendar or with INT96 hold no value that is far enough out for it to matter. */
+    private ColumnLookup.Gaps withoutRuledOut(ColumnLookup.Gaps gaps, Planned file) {
+        if (gaps.hazards().stream().noneMatch(Hazard::dependsOnValues)) {
             return gaps;
         }
         RowBatch statistics = new RowBatch();
         new BlockReader().readRows(file.run, new int[] {file.row}, 0, 1, statistics);
         Contradictions.removeFrom(statistics);
-        List<Hazard> left = gaps.hazards().stream()
-                .filter(hazard -> hazard.cause() != Hazards.Cause.CALENDAR
-                        || hazards.mayHoldOldTimes(statistics, 0, hazard.column()))
-                .toList();
-        return new ColumnLookup.Gaps(gaps.misplaced(), gaps.absent(), left);
+        return new ColumnLookup.Gaps(gaps.misplaced(), gaps.absent(), hazards.standing(gaps.hazards(), statistics, 0));
     }
 
     /** A Java client opens a file whose count is unknown, and so finds the damage itself. PyIceberg adds up the -1. */

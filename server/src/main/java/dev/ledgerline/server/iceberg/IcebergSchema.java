@@ -9,6 +9,7 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A column's id is its position, which is what Iceberg's generic reader assumes of a file without ids. Nested fields
  * are numbered depth first, far above. Columns are only ever appended, so a field keeps its id for good, and the number
- * of columns serves as the schema's id. The ids of a Delta table with column mapping are kept.
+ * of columns serves as the schema's id. The ids of a Delta table with column mapping are kept, also those that it
+ * gives the members of arrays and maps for the sake of Iceberg.
  */
 final class IcebergSchema {
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
@@ -25,6 +27,9 @@ final class IcebergSchema {
 
     /** Past every position, and past the ids under which imported files still hold columns that Delta dropped. */
     private static final int MADE_UP_IDS = 1 << 30;
+
+    /** Holds ids by the path from the field's physical name, such as {@code col-1.element.key}. */
+    private static final String MEMBER_IDS_KEY = "delta.columnMapping.nested.ids";
 
     private final TableDefinition table;
     private final ArrayNode nameMapping = JSON.arrayNode();
@@ -101,33 +106,53 @@ final class IcebergSchema {
                     .put("id", id)
                     .put("name", field.name())
                     .put("required", false)
-                    .set("type", mapped(id, field.physicalName(), field.type(), mapping));
+                    .set("type", mapped(id, field.physicalName(), field.type(), mapping, memberIdsOf(field)));
         }
         return converted;
     }
 
-    private JsonNode mapped(int id, String nameInFiles, DataType type, ArrayNode mapping) {
-        ObjectNode entry = mapping.addObject().put("field-id", id);
-        entry.putArray("names").add(nameInFiles);
-        return type.isScalar() ? JSON.textNode(scalar(type)) : nested(type, entry.putArray("fields"));
+    /** Gives the kept id, if any, of the member at a path such as {@code .element.key}. */
+    private static Function<String, @Nullable Object> memberIdsOf(Field field) {
+        Map<?, ?> ids = field.metadata().get(MEMBER_IDS_KEY) instanceof Map<?, ?> kept ? kept : Map.of();
+        return path -> ids.get(field.physicalName() + path);
     }
 
-    private ObjectNode nested(DataType type, ArrayNode mapping) {
+    private JsonNode mapped(
+            int id, String nameInFiles, DataType type, ArrayNode mapping, Function<String, @Nullable Object> ids) {
+        ObjectNode entry = mapping.addObject().put("field-id", id);
+        entry.putArray("names").add(nameInFiles);
+        return type.isScalar() ? JSON.textNode(scalar(type)) : nested(type, entry.putArray("fields"), ids);
+    }
+
+    private ObjectNode nested(DataType type, ArrayNode mapping, Function<String, @Nullable Object> ids) {
         ObjectNode node = JSON.objectNode();
         if (type instanceof DataType.Struct struct) {
             node.put("type", "struct").set("fields", fields(struct.fields(), mapping, false));
         } else if (type instanceof DataType.Array array) {
-            member(node.put("type", "list").put("element-required", false), "element", array.elementType(), mapping);
+            member(
+                    node.put("type", "list").put("element-required", false),
+                    "element",
+                    array.elementType(),
+                    mapping,
+                    ids);
         } else if (type instanceof DataType.Map map) {
-            member(node.put("type", "map").put("value-required", false), "key", map.keyType(), mapping);
-            member(node, "value", map.valueType(), mapping);
+            member(node.put("type", "map").put("value-required", false), "key", map.keyType(), mapping, ids);
+            member(node, "value", map.valueType(), mapping, ids);
         }
         return node;
     }
 
-    private void member(ObjectNode collection, String name, DataType type, ArrayNode mapping) {
-        int id = ++lastId;
-        collection.put(name + "-id", id).set(name, mapped(id, name, type, mapping));
+    private void member(
+            ObjectNode collection,
+            String name,
+            DataType type,
+            ArrayNode mapping,
+            Function<String, @Nullable Object> ids) {
+        int madeUp = ++lastId;
+        int id = ids.apply("." + name) instanceof Number kept ? kept.intValue() : madeUp;
+        collection
+                .put(name + "-id", id)
+                .set(name, mapped(id, name, type, mapping, path -> ids.apply("." + name + path)));
     }
 
     private static String scalar(DataType type) {

@@ -4,13 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The filter that goes back with every task. It means what the client's filter meant, but avoids two things that
- * Iceberg's Java client sends and then cannot evaluate: infinity as text, and a prefix test on a null partition value.
+ * The filter that goes back with every task. It means what the client's filter meant, but avoids what
+ * Iceberg's Java client sends and then cannot evaluate: infinity as text, {@link FloatExtremes}, and a prefix test on a
+ * null partition value.
  */
 final class Residual {
     private Residual() {}
@@ -24,7 +26,9 @@ final class Residual {
                 continue;
             }
             Object value = IcebergValues.literal(leaf.type(), term.get("value"));
-            if (value instanceof Double special) {
+            if (FloatExtremes.isOne(leaf, term.get("value"))) {
+                FloatExtremes.respell((ObjectNode) term, leaf);
+            } else if (value instanceof Double special) {
                 ((ObjectNode) term).putRawValue("value", new RawValue(IcebergValues.number(special)));
             } else if (value instanceof String prefix
                     && term.path("type").asText().endsWith("starts-with")
@@ -33,12 +37,16 @@ final class Residual {
                 turnIntoRange((ObjectNode) term, prefix);
             }
         }
-        residual.findParents("values").forEach(term -> respellList(term.get("values"), columns.leafOf(term)));
+        residual.findParents("values").forEach(term -> respellList((ObjectNode) term, columns.leafOf(term)));
         return residual.toString();
     }
 
-    private static void respellList(JsonNode values, @Nullable Leaf leaf) {
-        if (leaf == null || !(values instanceof ArrayNode list)) {
+    private static void respellList(ObjectNode term, @Nullable Leaf leaf) {
+        if (leaf == null || !(term.get("values") instanceof ArrayNode list)) {
+            return;
+        }
+        if (leaf.type() == DataType.Primitive.FLOAT) {
+            FloatExtremes.respellList(term, leaf);
             return;
         }
         for (int i = 0; i < list.size(); i++) {

@@ -66,8 +66,8 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
             }
             Table table = ledger.table(name.table());
             TableInfo newest = table.describe(At.newest());
-            String columns = PlanTask.spell(SelectedColumns.of(request.path("select"), newest.schema()));
             Reader reader = Reader.of(exchange, request);
+            String columns = PlanTask.spell(SelectedColumns.of(request.path("select"), newest.schema(), reader));
             List<PlanTask> pages =
                     table.reading(snapshotOf(request, name), view -> pages(view, filter, columns, reader));
             String planId = UUID.randomUUID().toString();

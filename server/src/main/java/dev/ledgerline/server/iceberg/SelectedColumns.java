@@ -12,20 +12,22 @@ import java.util.TreeSet;
 final class SelectedColumns {
     private SelectedColumns() {}
 
-    /** @param select the request's list of dotted names. Without one, every column is read */
-    static BitSet of(JsonNode select, List<Field> columns) {
+    /** @param select the request's list of dotted names. Without one every column is read, and so in Java with an empty one */
+    static BitSet of(JsonNode select, List<Field> columns, Reader reader) {
         List<String> names = new ArrayList<>();
         select.forEach(name -> names.add(name.asText()));
-        return named(
-                names.isEmpty() || names.contains("*")
-                        ? columns.stream().map(Field::name).toList()
-                        : names,
-                columns);
+        boolean isAll = names.contains("*") || (names.isEmpty() && !(select.isArray() && reader == Reader.PYICEBERG));
+        return named(isAll ? columns.stream().map(Field::name).toList() : names, columns);
     }
 
-    /** Those that a filter names, as PyIceberg spells it. */
+    /** Those that a filter names, in either spelling of a reference, and inside transforms too. */
     static BitSet inFilter(JsonNode filter, List<Field> columns) {
-        return named(filter.findValuesAsText("term"), columns);
+        List<String> names = new ArrayList<>(filter.findValuesAsText("name"));
+        for (JsonNode term : filter.findValues("term")) {
+            names.add(term.asText());
+            names.addAll(term.findValuesAsText("term"));
+        }
+        return named(names, columns);
     }
 
     private static BitSet named(List<String> dottedNames, List<Field> columns) {

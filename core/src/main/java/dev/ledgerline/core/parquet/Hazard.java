@@ -1,0 +1,65 @@
+package dev.ledgerline.core.parquet;
+
+import java.util.Set;
+
+/**
+ * Why some engines may silently misread one column of a file.
+ *
+ * @param column its position in the table
+ * @param problem the rest of a sentence that starts with the file's name
+ */
+public record Hazard(int column, boolean isPartition, Cause cause, String problem) {
+    /** The engines that open a table's files without any of Ledgerline's code. */
+    public enum Engine {
+        ICEBERG_FOR_JAVA("Iceberg for Java"),
+        PYICEBERG("PyIceberg"),
+        DELTA_ON_SPARK("Delta on Spark"),
+        /** With Polars, which uses it. */
+        DELTA_RS("delta-rs");
+
+        private final String title;
+
+        Engine(String title) {
+            this.title = title;
+        }
+
+        public String title() {
+            return title;
+        }
+    }
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    public enum Cause {
+        TYPE(Engine.values()),
+        /** Another letter case, at any depth. */
+        SPELLING(Engine.values()),
+        /** It harms only a filter on the column. */
+        BOUNDS(Engine.values()),
+        /** The file's statistics may rule it out. */
+        CALENDAR(Engine.values()),
+        /** Arrow decodes INT96 to nanoseconds, which overflow. The file's statistics may rule it out. */
+        FAR_INT96(Engine.PYICEBERG, Engine.DELTA_RS),
+        /** A form of the table's type that Iceberg's format does not have. */
+        FORM(Engine.ICEBERG_FOR_JAVA),
+        /** A list that is not marked as one. */
+        BARE_LIST(Engine.ICEBERG_FOR_JAVA, Engine.PYICEBERG, Engine.DELTA_RS),
+        /** The parts of an array or a map have other field ids than the catalog's. */
+        MEMBER_IDS(Engine.ICEBERG_FOR_JAVA, Engine.PYICEBERG);
+
+        private final Set<Engine> harmed;
+
+        Cause(Engine... harmed) {
+            this.harmed = Set.of(harmed);
+        }
+    }
+
+    /** Only PyIceberg prefers a file's own partition column to the value in its entry. */
+    public boolean harms(Engine engine) {
+        return cause.harmed.contains(engine) && (!isPartition || engine == Engine.PYICEBERG);
+    }
+
+    /** Whether {@link Hazards#standing} may take it out. */
+    public boolean dependsOnValues() {
+        return cause == Cause.CALENDAR || cause == Cause.FAR_INT96;
+    }
+}
