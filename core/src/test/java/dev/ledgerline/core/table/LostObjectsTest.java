@@ -2,12 +2,17 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
@@ -56,6 +61,37 @@ class LostObjectsTest {
             assertRefused(ErrorCode.CORRUPT, () -> behind.table().router().takeOver(seen));
 
             assertThat(cluster.objects("log/")).isEqualTo(before);
+        }
+    }
+
+    @Test
+    @KnownBug("holes-that-are-seen-late.md")
+    void aFollowerSeesAWideHoleInADirectoryAtOnce() {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node behind = followerBehind(cluster, false);
+            loseNext(cluster, behind, 2);
+
+            assertRefused(ErrorCode.CORRUPT, behind::version);
+        }
+    }
+
+    @Test
+    @KnownBug("holes-that-are-seen-late.md")
+    void aDeposedSequencerAcknowledgesNothingInThePlaceOfALostFence() {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node deposed = cluster.start();
+            deposed.append(1);
+            Table table = deposed.table();
+            try (ChangeBuilder builder = table.newChange()) {
+                Change change = TableFixture.build(builder, Edit.add("late", 1), true);
+                deposed.pauseAt(Kind.CREATE.of("log/"), () -> {
+                    cluster.start().append(3);
+                    loseNext(cluster, deposed, 1);
+                });
+
+                assertThatThrownBy(() -> table.commit(change, CommitOptions.NONE))
+                        .isInstanceOf(LedgerlineException.class);
+            }
         }
     }
 
