@@ -13,3 +13,5 @@ Fixed. Listed as leads-rows/10. Breaks M7.
 **Test.** `CommitRulesTest.aCommitThatEndsNoFileChangesDataWhateverItSays`.
 
 **Cost.** None.
+
+The simulation and the outside check had copied the old rule. They now have the promise's, in both directions.

@@ -21,3 +21,6 @@ that its statistics name was added meanwhile.
 
 **Tried and failed.** Logging the refusal under the key itself would have broken writers that keep one key for a batch
 while they try the next version.
+
+The simulation and the outside check judged each conflict by the table at that moment. They now judge a repeated one at
+the version that it names, which must lie after the first copy was sent, and they fail if a refused write ever lands.

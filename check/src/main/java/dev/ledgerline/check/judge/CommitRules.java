@@ -1,15 +1,20 @@
 package dev.ledgerline.check.judge;
 
 import dev.ledgerline.check.history.Actions;
+import dev.ledgerline.check.history.Answer;
 import dev.ledgerline.check.history.Event.Call;
 import dev.ledgerline.check.history.Event.Proposal;
 import dev.ledgerline.check.history.Question;
 import dev.ledgerline.check.history.Question.Kind;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The promises about plain commits. */
 record CommitRules(Case run) {
+    private static final Pattern REPEATED_REFUSAL = Pattern.compile("was refused at version (\\d+)");
+
     void check() {
         for (long version = 1; version <= run.log().newest(); version++) {
             checkSource(version);
@@ -88,14 +93,26 @@ record CommitRules(Case run) {
         if (call.answer().succeeded()) {
             run.expect(Promise.DURABLE, landings.contains(version), "found in versions", landings, "after", call);
         } else if (call.answer().status() == 409 && run.covers(version)) {
-            boolean hadLanded = proposal.keyed() && landings.stream().anyMatch(landing -> landing <= version);
-            run.expect(Promise.EXACTLY_ONCE, !hadLanded, "a repeat of version", landings, "got a conflict:", call);
-            run.expect(Promise.CONFLICTS, mayConflict(call, proposal.actions()), "no cause for", call);
+            boolean landed = proposal.keyed() && !landings.isEmpty();
+            run.expect(Promise.EXACTLY_ONCE, !landed, "a repeat of version", landings, "got a conflict:", call);
+            long refusedAt = firstRefusal(call.answer());
+            boolean inTime = refusedAt == version
+                    || (refusedAt < version && refusedAt >= run.knowledge().before(proposal.time()));
+            run.expect(
+                    Promise.CONFLICTS,
+                    inTime && mayConflict(call, proposal.actions(), refusedAt),
+                    "no cause for",
+                    call);
         }
     }
 
-    private boolean mayConflict(Call call, Actions actions) {
-        long current = call.answer().version();
+    /** A repeat gets the conflict of an earlier copy, and names the version at which that was refused. */
+    private static long firstRefusal(Answer conflict) {
+        Matcher repeated = REPEATED_REFUSAL.matcher(conflict.detail());
+        return repeated.find() ? Long.parseLong(repeated.group(1)) : conflict.version();
+    }
+
+    private boolean mayConflict(Call call, Actions actions, long current) {
         long asked = call.question().version();
         return (asked != Question.NONE && asked != current + 1)
                 || actions.removes().stream().anyMatch(path -> !run.replay().isLive(path, current))

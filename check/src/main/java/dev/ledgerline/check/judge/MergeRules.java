@@ -214,7 +214,9 @@ final class MergeRules {
             Actions other = run.log().at(version);
             Set<String> paths = other.paths();
             boolean touchesPlan = paths.stream().anyMatch(guarded::contains);
-            if (other.dataChange()) {
+            long before = version - 1;
+            if (other.dataChange()
+                    || paths.stream().noneMatch(path -> run.replay().isLive(path, before))) {
                 boolean addsMatter = merge.serializable() || run.log().isMerge(version);
                 if (touchesPlan || (addsMatter && other.adds().stream().anyMatch(merge.condition()::mayMatch))) {
                     return OptionalLong.of(version);

@@ -7,6 +7,8 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.table.Model;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.Collections;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** What a writer may rely on. */
 final class CommitPromises {
@@ -76,7 +78,19 @@ final class CommitPromises {
         }
     }
 
+    /** It lasts, too: a later copy gets it for the cause that an earlier one had, and never lands. */
     record AConflictHasACause(Truth truth) implements Promise {
+        private static final Pattern REPEATED = Pattern.compile("was refused at version (\\d+)");
+
+        @Override
+        public void landed(Truth.Version version) {
+            Write write = version.write();
+            boolean lasts = write.options.idempotencyKey() != null && write.merge == null;
+            assertThat(write.conflicted && lasts && !truth.mayBeForgotten(write))
+                    .as("%s lands after a conflict", write.name)
+                    .isFalse();
+        }
+
         @Override
         public void refused(Write.Attempt attempt, LedgerlineException refusal) {
             Write write = attempt.write;
@@ -85,6 +99,12 @@ final class CommitPromises {
             }
             long current = refusal.currentVersion().orElseThrow();
             assertThat(current).isBetween(attempt.versionWhenSent, truth.model.version());
+            write.conflicted = true;
+            Matcher repeated = REPEATED.matcher(refusal.detail());
+            if (repeated.find()) {
+                assertThat(Long.parseLong(repeated.group(1))).isBetween(write.versionWhenSent, current);
+                current = Long.parseLong(repeated.group(1));
+            }
             boolean hasCause = write.merge != null
                     || write.restored != null
                     || (write.options.version() != null && write.options.version() != current + 1)

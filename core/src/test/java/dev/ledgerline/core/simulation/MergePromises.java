@@ -80,7 +80,9 @@ final class MergePromises {
         for (Truth.Version later : truth.versionsAfter(readVersion)) {
             Set<String> ended = pathsOf(later.edit());
             ended.retainAll(planned);
-            if (later.write().dataChange) {
+            boolean endsAFile = !Collections.disjoint(
+                    pathsOf(later.edit()), truth.model.at(later.number() - 1).keySet());
+            if (later.write().dataChange || !endsAFile) {
                 boolean guarded = later.write().options.readVersion() != null || later.write().restored != null;
                 boolean matches = later.edit().adds().values().stream().anyMatch(size -> size >= write.leastSizeRead);
                 if (!ended.isEmpty() || (matches && (guarded || write.options.serializable()))) {
