@@ -3,6 +3,7 @@ package dev.ledgerline.client;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.ServerTiming;
+import dev.ledgerline.client.transport.Transport;
 import dev.ledgerline.client.transport.TransportSettings;
 import java.io.IOException;
 import java.io.InputStream;
@@ -87,8 +88,8 @@ public final class ClientBuilder {
     }
 
     public LedgerlineClient connect() {
-        return new LedgerlineClient(new TransportSettings(
-                coordinators, token, tls(), retryFor, connectFor == null ? retryFor : connectFor, onSetback, onReply));
+        return new LedgerlineClient(new Transport(new TransportSettings(
+                coordinators, token, tls(), retryFor, connectFor == null ? retryFor : connectFor, onSetback, onReply)));
     }
 
     private Supplier<SSLSocketFactory> tls() {

@@ -6,7 +6,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.transport.Request;
 import dev.ledgerline.client.transport.Transport;
-import dev.ledgerline.client.transport.TransportSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +31,8 @@ public final class LedgerlineClient implements AutoCloseable {
     private final Transport transport;
     private final Map<String, VersionFloor> floors = new ConcurrentHashMap<>();
 
-    LedgerlineClient(TransportSettings settings) {
-        this.transport = new Transport(settings);
+    LedgerlineClient(Transport transport) {
+        this.transport = transport;
     }
 
     /** Connects with default settings to comma-separated URLs. Nothing is sent until the first call. */

@@ -8,11 +8,17 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.client.FakeCoordinator.Received;
 import dev.ledgerline.client.FakeCoordinator.Script;
+import dev.ledgerline.client.transport.SteppedTransport;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -120,32 +126,59 @@ class FailoverTest extends Fakes {
 
     @Test
     void anIdleClientDoesNotKeepTestingACoordinatorThatItAvoids() throws Exception {
-        FakeCoordinator overloaded = coordinator(request -> never());
-        TableClient table = table(overloaded, answering(version(1)));
-        while (overloaded.received.isEmpty()) {
-            table.commit(ONE_FILE);
+        AtomicInteger attempts = new AtomicInteger();
+        AtomicBoolean holdsNextCommit = new AtomicBoolean();
+        Semaphore tests = new Semaphore(0);
+        Script overloaded = request -> {
+            if (request.method().equals("POST")) {
+                return holdsNextCommit.getAndSet(false) ? never() : version(1);
+            }
+            tests.release();
+            return never();
+        };
+        try (LedgerlineClient client = LedgerlineClient.builder(
+                        coordinator(overloaded).url() + "," + coordinator(overloaded).url())
+                .token(null)
+                .onSetback(setback -> attempts.incrementAndGet())
+                .connect()) {
+            // One round does it, unless the machine is so slow that the test is given up before it arrives.
+            do {
+                attempts.incrementAndGet();
+                holdsNextCommit.set(true);
+                client.table("t").withId("first").commit(ONE_FILE);
+            } while (!tests.tryAcquire(10, TimeUnit.SECONDS));
+
+            // Long enough for two more tests, if each failed one led to another.
+            assertThat(tests.tryAcquire(attempts.get(), 5, TimeUnit.SECONDS))
+                    .as("more tests than attempts")
+                    .isFalse();
         }
-
-        // Long enough for three tests, if each failed one led to another.
-        Thread.sleep(7000);
-
-        assertThat(overloaded.received)
-                .filteredOn(request ->
-                        !request.method().equals("POST") && !request.target().equals("/health"))
-                .hasSize(1);
     }
 
     @Test
-    void longWorkAtALiveCoordinatorIsNeitherAbandonedNorRepeated() throws IOException {
+    void longWorkAtALiveCoordinatorIsNeitherAbandonedNorRepeated() throws Exception {
+        CountDownLatch begun = new CountDownLatch(1);
+        CountDownLatch done = new CountDownLatch(1);
         Script slow = request -> {
-            Thread.sleep(3000);
+            begun.countDown();
+            done.await();
             return version(5);
         };
         FakeCoordinator first = coordinator(slow);
         FakeCoordinator second = coordinator(slow);
+        SteppedTransport time = new SteppedTransport(first.url() + "," + second.url());
+        try (LedgerlineClient client = new LedgerlineClient(time.transport)) {
+            FutureTask<Long> checkpoint =
+                    new FutureTask<>(() -> client.table("t").withId("first").checkpoint(true));
+            new Thread(checkpoint).start();
+            begun.await();
+            for (int seconds = 0; seconds < 3; seconds++) {
+                time.passOneSecond();
+            }
+            done.countDown();
 
-        assertThat(table(first, second).checkpoint(true)).isEqualTo(5);
-
+            assertThat(checkpoint.get()).isEqualTo(5);
+        }
         assertThat(first.received.size() + second.received.size()).isEqualTo(1);
     }
 

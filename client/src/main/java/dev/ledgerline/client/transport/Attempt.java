@@ -15,7 +15,7 @@ final class Attempt {
     private final @Nullable Race race;
     private final Connection connection;
     private final boolean reused;
-    private final long startedNanos = System.nanoTime();
+    private final long startedNanos;
     private final AtomicBoolean finished = new AtomicBoolean();
     private volatile @Nullable String abortReason;
     private volatile boolean mayHaveArrived;
@@ -26,6 +26,7 @@ final class Attempt {
         this.endpoint = endpoint;
         this.request = request;
         this.race = race;
+        this.startedNanos = endpoint.nowNanos();
         // An idle connection may have been closed from the other end, which looks just like a lost reply.
         this.connection = endpoint.connection();
         this.reused = connection.isConnected();

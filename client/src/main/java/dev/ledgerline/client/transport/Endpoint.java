@@ -127,6 +127,10 @@ final class Endpoint {
         return clock.getAsLong() - lastHeardNanos < LATELY_NANOS ? sequencing : Sequencing.NONE;
     }
 
+    long nowNanos() {
+        return clock.getAsLong();
+    }
+
     long lastHeardNanos() {
         return lastHeardNanos;
     }

@@ -36,7 +36,7 @@ final class Race {
     Response run() throws IOException {
         Response reply = firstReply();
         if (request.isHedged() && reply.status() / 100 == 2) {
-            hedging.answeredAfter(System.nanoTime() - first.startedNanos());
+            hedging.answeredAfter(first.endpoint().nowNanos() - first.startedNanos());
         }
         return reply;
     }
@@ -106,7 +106,7 @@ final class Race {
             return false;
         }
         hedgeReply = reply;
-        long now = System.nanoTime();
+        long now = first.endpoint().nowNanos();
         // An overloaded coordinator answers its newest requests quickly too, but has no room.
         if (now - attempt.startedNanos() < attempt.startedNanos() - first.startedNanos()
                 && !attempt.endpoint().isOverloaded()) {

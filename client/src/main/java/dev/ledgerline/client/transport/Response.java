@@ -70,7 +70,7 @@ public final class Response implements AutoCloseable {
 
     /** The time since its request was sent. */
     Duration age() {
-        return Duration.ofNanos(System.nanoTime() - attempt.startedNanos());
+        return Duration.ofNanos(attempt.endpoint().nowNanos() - attempt.startedNanos());
     }
 
     public String url() {

@@ -25,8 +25,12 @@ public final class Transport implements AutoCloseable {
     private volatile boolean closed;
 
     public Transport(TransportSettings settings) {
+        this(settings, new Endpoints(settings, System::nanoTime));
+    }
+
+    Transport(TransportSettings settings, Endpoints endpoints) {
         this.settings = settings;
-        this.endpoints = new Endpoints(settings, System::nanoTime);
+        this.endpoints = endpoints;
         this.watchdog = new Watchdog(endpoints);
     }
 

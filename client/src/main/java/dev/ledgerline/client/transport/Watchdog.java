@@ -99,7 +99,7 @@ final class Watchdog implements AutoCloseable {
             lookSoon();
         }
         for (Endpoint endpoint : endpoints.inUse()) {
-            if (System.nanoTime() - endpoint.lastHeardNanos() > PULSE_NANOS && !probes.containsKey(endpoint)) {
+            if (endpoint.nowNanos() - endpoint.lastHeardNanos() > PULSE_NANOS && !probes.containsKey(endpoint)) {
                 probe(endpoint, HEALTH);
             }
         }
@@ -115,7 +115,7 @@ final class Watchdog implements AutoCloseable {
     }
 
     private void look(Endpoint endpoint) {
-        long now = System.nanoTime();
+        long now = endpoint.nowNanos();
         endpoint.closeOldIdle();
         long longestWait = 0;
         for (Attempt attempt : endpoint.inFlight()) {
@@ -166,7 +166,7 @@ final class Watchdog implements AutoCloseable {
         }
         Attempt first = race.first();
         boolean isKnownToHelp = first.endpoint().standing() != Standing.TRUSTED && other.standing() == Standing.TRUSTED;
-        return isKnownToHelp || race.hedging().tryPay(System.nanoTime() - first.startedNanos());
+        return isKnownToHelp || race.hedging().tryPay(other.nowNanos() - first.startedNanos());
     }
 
     private void probe(Endpoint endpoint, Request request) {
@@ -180,7 +180,7 @@ final class Watchdog implements AutoCloseable {
         Endpoint endpoint = probe.endpoint();
         try (Response reply = probe.run()) {
             reply.body().readAllBytes();
-            boolean prompt = System.nanoTime() - probe.startedNanos() < PROBE_NANOS / 2;
+            boolean prompt = endpoint.nowNanos() - probe.startedNanos() < PROBE_NANOS / 2;
             if (reply.status() >= 500) {
                 markDown(endpoint);
             } else if (!liveness) {
@@ -192,7 +192,7 @@ final class Watchdog implements AutoCloseable {
                 markDown(endpoint);
             }
             if (liveness && e instanceof SocketTimeoutException) {
-                giveUpIfSilent(probe, System.nanoTime());
+                giveUpIfSilent(probe, endpoint.nowNanos());
             }
         }
     }

@@ -1,0 +1,28 @@
+package dev.ledgerline.client.transport;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A transport whose watchdog goes by a clock that only the test moves. */
+public final class SteppedTransport {
+    public final Transport transport;
+
+    private final AtomicLong nanos = new AtomicLong();
+    private final Endpoints endpoints;
+
+    public SteppedTransport(String urls) {
+        Duration patience = Duration.ofSeconds(30);
+        TransportSettings settings = new TransportSettings(
+                TransportSettings.parse(urls), null, () -> null, patience, patience, setback -> {}, null);
+        endpoints = new Endpoints(settings, nanos::get);
+        transport = new Transport(settings, endpoints);
+    }
+
+    /** Lets a second pass, and waits until the client has heard from each coordinator that has one of its requests. */
+    public void passOneSecond() throws InterruptedException {
+        long now = nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+        while (endpoints.all().stream().anyMatch(each -> each.hasCallers() && each.lastHeardNanos() < now)) {
+            Thread.sleep(1);
+        }
+    }
+}
