@@ -167,6 +167,7 @@ public final class Checkpointer {
         working.lock();
         try {
             long askedSlot = -1;
+            boolean hasOlderWork = !pipeline.isIdle();
             for (int attempt = 0; attempt < ATTEMPTS; ) {
                 TableState state = table.head().current();
                 askedSlot = askedSlot < 0 ? state.slot() : askedSlot;
@@ -176,6 +177,9 @@ public final class Checkpointer {
                 } else if (state.isCheckpointDue() && root != null && root.slot() > askedSlot) {
                     // On a busy table, another is always due.
                     return root.version();
+                } else if (hasOlderWork && !pipeline.isIdle()) {
+                    hasOlderWork = false;
+                    finishOlderWork();
                 } else if (state.upkeep().hasDiverged() || state.isCheckpointDue() || !pipeline.isIdle()) {
                     step(state);
                 } else if (pipeline.write(state)) {
@@ -187,6 +191,15 @@ public final class Checkpointer {
             throw LedgerlineException.busy("Other work kept changing the runs of " + table.name() + ". Try again.");
         } finally {
             working.unlock();
+        }
+    }
+
+    /** It may have failed long ago, which says nothing about the store now. What it lacks is then due again. */
+    private void finishOlderWork() {
+        try {
+            pipeline.writeDue();
+        } catch (StoreException e) {
+            LOG.warn("A checkpoint of {} failed, and is begun again: {}", table.name(), e.detail());
         }
     }
 

@@ -117,6 +117,32 @@ class CheckpointPipelineTest {
         assertEveryVersionIsRight();
     }
 
+    @Test
+    void aRequestedCheckpointDoesNotFailForAFoldThatWasUnderWayBeforeIt() {
+        CompletableFuture<Void> folding = new CompletableFuture<>();
+        CompletableFuture<Void> mayFail = new CompletableFuture<>();
+        append(INTERVAL);
+        CompletableFuture<Void> first;
+        try (Pause root = store.pauseAt(CREATE.of("checkpoints/"))) {
+            first = start(ledger::checkpointDue);
+            root.awaitReached();
+            store.onEveryStep(step -> {
+                if (CREATE.of("runs/").test(step) && folding.complete(null)) {
+                    mayFail.join();
+                    throw new StoreException("The write failed.");
+                }
+            });
+            append(INTERVAL);
+            folding.join();
+        }
+        first.join();
+        mayFail.complete(null);
+
+        assertThat(table().checkpoint(false)).isEqualTo(2 * INTERVAL);
+        assertEveryIntervalHasARoot();
+        assertEveryVersionIsRight();
+    }
+
     private void delay(StoreStep step) {
         if (step.kind() == CREATE) {
             LockSupport.parkNanos(random.nextInt(random.nextInt(10) == 0 ? 60_000_000 : 3_000_000));
