@@ -136,8 +136,8 @@ class FailoverTest extends Fakes {
             tests.release();
             return never();
         };
-        try (LedgerlineClient client = LedgerlineClient.builder(
-                        coordinator(overloaded).url() + "," + coordinator(overloaded).url())
+        try (LedgerlineClient client = LedgerlineClient.builder(coordinator(overloaded)
+                                .url() + "," + coordinator(overloaded).url())
                 .token(null)
                 .onSetback(setback -> attempts.incrementAndGet())
                 .connect()) {
