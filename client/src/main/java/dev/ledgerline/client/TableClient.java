@@ -266,10 +266,16 @@ public final class TableClient {
     }
 
     public void drop() {
-        routes.change(
-                TableRoutes.keyed(routes.write("DELETE", ""), null),
-                true,
-                request -> transport.send(request, Response::status));
+        drop(routes.write("DELETE", ""));
+    }
+
+    /** Drops the table only if that is still its newest version, and fails with {@code conflict} otherwise. */
+    public void dropAt(long version) {
+        drop(routes.write("DELETE", "").query("version", version));
+    }
+
+    private void drop(Request drop) {
+        routes.change(TableRoutes.keyed(drop, null), true, request -> transport.send(request, Response::status));
     }
 
     /** Plans a merge. Its tasks and its commit are reached through {@link #merge}. */

@@ -1,5 +1,7 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import java.util.Set;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.StagedTable;
@@ -50,8 +52,12 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
         /** Spares the table if anything has been committed to it, which may be another writer's rows. */
         @Override
         public void abortStagedChanges() {
-            if (table.ref().client().describe().version() == 0) {
-                table.ref().client().drop();
+            try {
+                table.ref().client().dropAt(0);
+            } catch (LedgerlineException e) {
+                if (e.code() != ErrorCode.CONFLICT) {
+                    throw e;
+                }
             }
         }
     }

@@ -63,6 +63,20 @@ class NewTableTest extends OnSpark {
     }
 
     @Test
+    void itIsDroppedAfterAFailureOnlyIfTheLogHasNoCommitForIt() throws Exception {
+        Staged failed = stage("spared");
+        sql("INSERT INTO ledger.spared VALUES (10)");
+
+        // The drop itself holds the condition, so no commit can come between a look and the drop.
+        assertThatThrownBy(() -> client.table("spared").dropAt(0)).hasMessageContaining("is at version 1");
+        failed.abortStagedChanges();
+        assertThat(number("SELECT sum(id) FROM ledger.spared")).isEqualTo(10);
+
+        stage("unused").abortStagedChanges();
+        assertThat(client.tables()).doesNotContain("unused");
+    }
+
+    @Test
     @KnownBug("spark-new-table-is-visible-before-its-rows")
     void aRerunFillsATableWhoseDriverWasKilled() throws Exception {
         stage("abandoned");

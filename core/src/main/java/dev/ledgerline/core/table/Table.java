@@ -193,6 +193,11 @@ public final class Table {
 
     /** A repeat with the same key succeeds and drops nothing, whatever has the name by then. */
     public void drop(@Nullable String key) {
+        drop(key, null);
+    }
+
+    /** With a version, it conflicts unless that is the table's newest. */
+    public void drop(@Nullable String key, @Nullable Long version) {
         String hash = KeySearch.hashOrMint("drop", key, storage.platform());
         TableState state = table.head().current();
         String dropped = state.tableOfKey(hash);
@@ -201,7 +206,7 @@ public final class Table {
             pin.check(id);
             new Holds(table).keep(state);
             dropped = Objects.requireNonNull(
-                    router.ask(new Request.Drop(hash, id)).tableId());
+                    router.ask(new Request.Drop(hash, id, version)).tableId());
         }
         if (!pin.allows(dropped)) {
             throw LedgerlineException.badRequest(

@@ -98,8 +98,10 @@ public final class DeltaImport {
             return update(created, folder);
         } catch (LedgerlineException failure) {
             // An empty table left behind would pass for the imported one.
-            if (created.describe(At.newest()).version() == 0) {
-                created.drop();
+            try {
+                created.drop(null, 0L);
+            } catch (LedgerlineException kept) {
+                failure.addSuppressed(kept);
             }
             throw failure;
         }

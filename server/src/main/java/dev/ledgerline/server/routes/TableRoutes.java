@@ -21,7 +21,7 @@ record TableRoutes(Tables tables, Admission lanes) {
                 Route.of("describeTable", "GET /v1/tables/{table}?version&timestamp", Role.READ, this::describe),
                 Route.of("createTable", "PUT /v1/tables/{table}", Role.ADMIN, this::create),
                 Route.of("alterTable", "PATCH /v1/tables/{table}", Role.ADMIN, this::alter),
-                Route.of("dropTable", "DELETE /v1/tables/{table}", Role.ADMIN, this::drop));
+                Route.of("dropTable", "DELETE /v1/tables/{table}?version", Role.ADMIN, this::drop));
     }
 
     private void list(Exchange exchange) {
@@ -62,8 +62,9 @@ record TableRoutes(Tables tables, Admission lanes) {
     }
 
     private void drop(Exchange exchange) {
+        Long version = exchange.query().optionalNumber("version");
         exchange.runIn(lanes.heavy(), () -> {
-            tables.open(exchange).drop(CommitRoutes.keyOf(exchange));
+            tables.open(exchange).drop(CommitRoutes.keyOf(exchange), version);
             exchange.sendNoContent();
         });
     }
