@@ -151,7 +151,12 @@ class PyIcebergTest(unittest.TestCase):
         self.assertRaisesRegex(BadRequestError, "false bounds", table.load().scan("price = 2.00").to_arrow)
 
     def test_int96_is_served_only_within_the_range_of_nanoseconds(self) -> None:
-        for year, is_bounded, served in ((2026, True, True), (2026, False, False), (9999, True, False), (1, True, False)):
+        for year, is_bounded, served in (
+            (2026, True, True),
+            (2026, False, False),
+            (9999, True, False),
+            (1, True, False),
+        ):
             with self.subTest(year=year, is_bounded=is_bounded):
                 table = Fixture({"v": "timestamp"}, [])
                 value = datetime(year, 12, 31, tzinfo=UTC)

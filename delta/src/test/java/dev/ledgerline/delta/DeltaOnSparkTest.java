@@ -101,6 +101,43 @@ class DeltaOnSparkTest {
     }
 
     @Test
+    void theCopyOfAFileWithADeletionVectorIsCountedByItsOwnRows(@TempDir Path other) throws IOException {
+        Path delta = other.resolve("delta");
+        Delta.sql(
+                delta,
+                "CREATE TABLE $T USING delta TBLPROPERTIES ('delta.enableDeletionVectors' = true) AS SELECT id FROM range(0, 10, 1, 1)",
+                "DELETE FROM $T WHERE id IN (0, 9)");
+        edit(delta, 1, "numRecords\\\":10", "numRecords\\\":8");
+
+        try (Workspace imported = new Workspace(other)) {
+            imported.importFrom(delta);
+
+            assertThat(imported.files().values())
+                    .map(file -> file.at("/stats/numRecords").asInt())
+                    .containsExactly(8);
+        }
+    }
+
+    @Test
+    void underMappingByIdADroppedColumnWithACurrentPhysicalNameIsRefused(@TempDir Path other) throws IOException {
+        Path delta = other.resolve("delta");
+        Delta.sql(
+                delta,
+                "CREATE TABLE $T USING delta TBLPROPERTIES ('delta.columnMapping.mode' = 'id') AS SELECT array(named_struct('x', 1)) AS boxes");
+        edit(delta, 0, "columnMapping.id\\\":2", "columnMapping.id\\\":9");
+
+        try (Workspace imported = new Workspace(other)) {
+            assertThatThrownBy(() -> imported.importFrom(delta)).hasMessageContaining("a dropped column");
+        }
+    }
+
+    private static void edit(Path delta, int version, String from, String to) throws IOException {
+        Path commit = delta.resolve("_delta_log/%020d.json".formatted(version));
+        assertThat(commit).content().contains(from);
+        Files.writeString(commit, Files.readString(commit).replace(from, to));
+    }
+
+    @Test
     void runningAgainCatchesUpEvenAfterTheLogWasCleaned() throws IOException {
         Delta.sql(
                 source,

@@ -77,7 +77,7 @@ final class ActionFeed {
         lines.raw(",\"modificationTime\":")
                 .number(Math.max(0, add.fields().path("modificationTime").asLong()));
         partitionValues(add.fields().path("partitionValues"));
-        byte[] stats = ImportedStats.of(add);
+        byte[] stats = ImportedStats.of(add, () -> dataFiles.rowsIn(add.path()));
         if (stats != null) {
             lines.raw(",\"stats\":").raw(stats);
         }

@@ -1,6 +1,7 @@
 package dev.ledgerline.delta.importer;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -9,12 +10,15 @@ import dev.ledgerline.delta.log.DeletionVector;
 import dev.ledgerline.delta.parquet.ParquetInput;
 import dev.ledgerline.delta.parquet.ParquetOutput;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.schema.GroupType;
+import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -24,10 +28,12 @@ final class DataFiles {
     private final Store target;
     private final long rowGroupBytes;
     private final Map<Integer, String> namesById = new HashMap<>();
+    private final List<Field> columns;
 
     /** @param mappedById whether Delta's readers find the source's columns by id, where Ledgerline's go by name */
     DataFiles(Store source, Store target, TableDefinition table, boolean mappedById, long rowGroupBytes) {
         this.source = source;
+        this.columns = table.schema();
         this.target = target;
         this.rowGroupBytes = rowGroupBytes;
         for (Field field : Fields.all(table.schema())) {
@@ -40,7 +46,7 @@ final class DataFiles {
     /** Refuses a file in which going by name would read other columns than going by id. */
     void checkColumnIds(String name) {
         if (!namesById.isEmpty() && source.size(name) >= 0) {
-            checkColumnIds(name, new ParquetInput(source, name).schema());
+            checkColumnIds(name, new ParquetInput(source, name).schema(), columns);
         }
     }
 
@@ -75,7 +81,13 @@ final class DataFiles {
         }
     }
 
-    private void checkColumnIds(String name, GroupType group) {
+    /** The rows of a copy, by its own footer. */
+    long rowsIn(String copyName) {
+        return new ParquetInput(target, copyName).rowCount();
+    }
+
+    /** @param fields those that a reader by name looks for in the group, or inside it if it only wraps a member */
+    private void checkColumnIds(String name, GroupType group, List<Field> fields) {
         for (Type column : group.getFields()) {
             String expected =
                     column.getId() == null ? null : namesById.get(column.getId().intValue());
@@ -84,9 +96,39 @@ final class DataFiles {
                         + "' stores the column '" + expected + "' as '" + column.getName()
                         + "'. Import needs the physical names: rewrite the file in Delta Lake first.");
             }
+            List<Field> namesakes = fields.stream()
+                    .filter(field -> field.physicalName().equalsIgnoreCase(column.getName()))
+                    .toList();
+            if (column.getId() != null && expected == null && !namesakes.isEmpty() && !isWrapper(group)) {
+                throw LedgerlineException.badRequest("The Delta table uses columnMapping by id, and '" + name
+                        + "' stores a dropped column as '" + column.getName()
+                        + "', which is now another's physical name. Rewrite the file in Delta Lake first.");
+            }
             if (!column.isPrimitive()) {
-                checkColumnIds(name, column.asGroupType());
+                checkColumnIds(
+                        name,
+                        column.asGroupType(),
+                        isWrapper(group)
+                                ? fields
+                                : namesakes.stream()
+                                        .flatMap(field -> fieldsIn(field.type()))
+                                        .toList());
             }
         }
+    }
+
+    /** Whether the group is one of the two levels of a list or a map. */
+    private static boolean isWrapper(GroupType group) {
+        return group.getLogicalTypeAnnotation() != null
+                || (group.isRepetition(Type.Repetition.REPEATED) && !(group instanceof MessageType));
+    }
+
+    private static Stream<Field> fieldsIn(DataType type) {
+        if (type instanceof DataType.Array array) {
+            return fieldsIn(array.elementType());
+        } else if (type instanceof DataType.Map map) {
+            return Stream.concat(fieldsIn(map.keyType()), fieldsIn(map.valueType()));
+        }
+        return type instanceof DataType.Struct struct ? struct.fields().stream() : Stream.empty();
     }
 }

@@ -14,8 +14,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An add's statistics as one line of JSON. Like Delta's readers, it takes malformed ones for missing. */
@@ -29,7 +29,8 @@ final class ImportedStats {
 
     private ImportedStats() {}
 
-    static byte @Nullable [] of(FileAction add) {
+    /** @param rowsInCopy asked only of a file with a deletion vector */
+    static byte @Nullable [] of(FileAction add, LongSupplier rowsInCopy) {
         byte[] stats = asLogged(add.fields());
         if (stats == null || stats.length > LONGEST_BYTES) {
             return null;
@@ -41,7 +42,7 @@ final class ImportedStats {
             return add.deleted() == null
                     ? stats
                     : Json.toBytes(without(
-                            (ObjectNode) EXACT.readTree(stats), add.deleted().cardinality()));
+                            (ObjectNode) EXACT.readTree(stats), add.deleted().cardinality(), rowsInCopy.getAsLong()));
         } catch (IOException malformed) {
             return null;
         }
@@ -62,13 +63,14 @@ final class ImportedStats {
     }
 
     /** Bounds still hold once rows are gone. A count of nulls holds only if it was none, or all. */
-    private static ObjectNode without(ObjectNode stats, long deletedRows) {
+    private static ObjectNode without(ObjectNode stats, long deletedRows, long rowsLeft) {
         long rows = stats.path("numRecords").asLong(-1);
-        if (rows < deletedRows) {
-            return stats.remove(List.of("numRecords", "nullCount"));
+        if (rows - deletedRows == rowsLeft) {
+            keepSureNullCounts(stats.path("nullCount"), rows, rowsLeft);
+        } else {
+            stats.remove("nullCount");
         }
-        keepSureNullCounts(stats.path("nullCount"), rows, rows - deletedRows);
-        return stats.put("numRecords", rows - deletedRows);
+        return stats.put("numRecords", rowsLeft);
     }
 
     private static void keepSureNullCounts(JsonNode counts, long rowsBefore, long rowsAfter) {

@@ -59,6 +59,10 @@ public final class ParquetInput {
         return footer.getFileMetaData().getKeyValueMetaData();
     }
 
+    public long rowCount() {
+        return footer.getBlocks().stream().mapToLong(BlockMetaData::getRowCount).sum();
+    }
+
     public int rowGroupCount() {
         return footer.getBlocks().size();
     }
