@@ -59,6 +59,11 @@ public enum Envelope {
                 .orElse(null);
     }
 
+    /** The format that {@code bytes} claim to be in, or 0 if they are no envelope. */
+    public static int formatOf(byte[] bytes) {
+        return kindOf(bytes) == null ? 0 : bytes[5];
+    }
+
     /** Refuses, as {@code bad_request} or {@code too_large}, what cannot be encoded or what no store would read whole. */
     public byte[] seal(Object value) {
         byte[] body = encode(value);

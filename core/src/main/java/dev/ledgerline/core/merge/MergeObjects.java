@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * them as it does those. Thread-safe.
  */
 public final class MergeObjects {
+    static final String PLAN = "plan";
+
     private static final String RESULT = "result-";
     /** A thousand results are held at once when the merge commits. */
     private static final long MAX_INLINE_BYTES = 2048;
@@ -41,11 +43,11 @@ public final class MergeObjects {
 
     /** Returns the plan that counts, since two attempts at one opening can share an id. */
     public MergePlan writePlan(MergePlan plan) {
-        return Envelope.MERGE_PLAN.create(storage.store(), id.objectName("plan"), plan) ? plan : plan();
+        return Envelope.MERGE_PLAN.create(storage.store(), id.objectName(PLAN), plan) ? plan : plan();
     }
 
     public MergePlan plan() {
-        String name = id.objectName("plan");
+        String name = id.objectName(PLAN);
         return storage.resources().cache().getShared(name, () -> readPlan(name), MergePlan::retainedBytes);
     }
 

@@ -38,6 +38,11 @@ public record Identity(String id, long createdSlot, TableDefinition definition, 
         return new Identity(id, createdSlot, next, dropped, keys);
     }
 
+    /** Later formats keep the key of every create, so no table that has one goes back to format 1. */
+    public boolean mayBeOfFormatOne() {
+        return keys.stream().noneMatch(key -> key.tableId.equals(id));
+    }
+
     @Nullable
     String tableOfKey(String hash) {
         return keys.stream()

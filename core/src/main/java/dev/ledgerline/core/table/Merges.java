@@ -11,6 +11,7 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.merge.FormerMerges;
 import dev.ledgerline.core.merge.MergeObjects;
 import dev.ledgerline.core.merge.MergePlan;
 import dev.ledgerline.core.merge.MergeTracker;
@@ -66,6 +67,9 @@ public final class Merges {
         TableState state = table.current();
         RunId id = MergeTracker.newId(state, request, key);
         RunId earlier = new OpeningSearch(storage, id).findIn(state);
+        if (earlier == null) {
+            earlier = FormerMerges.findCommitted(table, state, id);
+        }
         if (earlier != null) {
             return get(earlier.toString());
         }
