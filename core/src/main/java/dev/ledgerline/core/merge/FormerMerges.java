@@ -34,7 +34,8 @@ public final class FormerMerges {
         List<RunId> planned = table.storage()
                 .resources()
                 .cache()
-                .getShared(new CacheKey(state.id()), () -> planned(table, state), ids -> (long) BYTES_PER_ID * ids.size());
+                .getShared(
+                        new CacheKey(state.id()), () -> planned(table, state), ids -> (long) BYTES_PER_ID * ids.size());
         return planned.stream()
                 .filter(id -> id.low() == attempt.low() && MergeTracker.versionOf(table, state, id) != null)
                 .findFirst()
@@ -45,8 +46,8 @@ public final class FormerMerges {
     private static List<RunId> planned(TableLog table, TableState state) {
         Store store = table.storage().store();
         long first = table.versions().kept(state).firstSlot();
-        long cutoffMillis =
-                table.clock().earliestMillis() - state.definition().keyRetention().toMillis();
+        long cutoffMillis = table.clock().earliestMillis()
+                - state.definition().keyRetention().toMillis();
         long fromSlot = state.createdSlot();
         try {
             long young = table.log().search(first, state.slot(), Slot::timeMillis, cutoffMillis);
