@@ -95,7 +95,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
         }
         Path local = local(written.size());
         long size = Files.size(local);
-        String path = PartitionPaths.newPath(partitionValues);
+        String path = PartitionPaths.newPath(partitionValues, UUID.randomUUID());
         String stats = FooterStats.read(local, settings.layout().dataSchema());
         written.add(new DataFile(path, size, System.currentTimeMillis(), partitionValues, stats, true, null));
         waitingBytes += size;

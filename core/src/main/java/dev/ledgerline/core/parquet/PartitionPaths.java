@@ -14,8 +14,8 @@ public final class PartitionPaths {
 
     private PartitionPaths() {}
 
-    /** A path that no other file has. It is all ASCII, so it does not depend on a machine's locale. */
-    public static String newPath(Map<String, @Nullable String> partitionValues) {
+    /** The path of a new file. It is all ASCII, so it does not depend on a machine's locale. */
+    public static String newPath(Map<String, @Nullable String> partitionValues, UUID file) {
         StringBuilder path = new StringBuilder();
         partitionValues.forEach((column, value) -> {
             String step = escape(column) + "=" + (value == null ? HiveFolders.NULL_VALUE : escape(value));
@@ -23,7 +23,7 @@ public final class PartitionPaths {
                 path.append(step).append('/');
             }
         });
-        return path + "part-" + UUID.randomUUID() + ".parquet";
+        return path + "part-" + file + ".parquet";
     }
 
     private static String escape(String text) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,8 @@ public final class FileWriter {
             Path path = paths.get(i);
             Map<String, @Nullable String> partition = partitions.get(i);
             DataFile entry = DataFile.of(
-                            PartitionPaths.newPath(partition), path.toFile().length())
+                            PartitionPaths.newPath(partition, UUID.randomUUID()),
+                            path.toFile().length())
                     .withModificationTime(now)
                     .withPartitionValues(partition)
                     .withStats(footers.get(i).statistics().toJson());
