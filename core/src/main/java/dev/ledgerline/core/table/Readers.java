@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 /** The threads and the memory with which a verification reads runs. */
 record Readers(Resources resources) {
     /** A step's values, and the blocks that they are decoded from. */
-    private static final long READER_BYTES = 20L * Verifier.VALUES_AT_ONCE;
+    private static final long READER_BYTES = 20L << 17;
 
     /** Uses as many cores as there is memory for, within half of the share, so that compaction can go on beside it. */
     <T> void forEach(List<T> items, Consumer<T> reader) {

@@ -3,15 +3,10 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionDigest;
-import dev.ledgerline.core.action.RowSizes;
+import dev.ledgerline.core.action.RowSteps;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.replay.Roots;
-import dev.ledgerline.core.run.BlockReader;
-import dev.ledgerline.core.run.Kind;
-import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.run.RowBatch;
-import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.sequence.TableLog;
@@ -28,17 +23,9 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import org.roaringbitmap.RoaringBitmap;
 
 /** Checks a table's stored objects, and its checkpoints against its log. */
 final class Verifier {
-    /** Each step decodes whole blocks, so steps are as long as a few MiB allow. */
-    static final int VALUES_AT_ONCE = 1 << 17;
-
-    private static final int FEWEST_VALUES_PER_ROW = 32;
-
-    private static final int TEXT_BYTES_AT_ONCE = 1 << 20;
-
     private static final int ATTEMPTS = 6;
 
     private final TableLog table;
@@ -155,36 +142,14 @@ final class Verifier {
         Storage source = readable();
         LongAdder sum = new LongAdder();
         new Readers(storage.resources())
-                .forEach(parts, part -> sum.add(digest(source.open(part.run()), part.number())));
+                .forEach(
+                        parts,
+                        part -> RowSteps.forEach(source.open(part.run()), part.number(), batch -> {
+                            sum.add(ActionDigest.ofAdds(batch));
+                            storage.resources().cores().yieldToUrgent();
+                        }));
         long count = runs.stream().mapToLong(run -> source.open(run).liveRows()).sum();
         return new ActionsDigest(count, sum.sum());
-    }
-
-    private long digest(MaskedRun masked, int part) {
-        Run run = masked.run();
-        int streams = Math.max(FEWEST_VALUES_PER_ROW, run.streams().size());
-        long texts = run.streams().stream()
-                .filter(stream -> stream.kind() == Kind.BYTES)
-                .count();
-        // The first step allows for the longest bounds, and each later one for those that it has met.
-        long textBytesPerRow = texts * RowSizes.LONGEST_BOUND_BYTES;
-        long end = (long) run.partFirstRow(part) + run.partRows(part);
-        BlockReader reader = new BlockReader();
-        RowBatch batch = new RowBatch();
-        long sum = 0;
-        for (long from = run.partFirstRow(part); from < end; ) {
-            long step =
-                    Math.max(1, Math.min(VALUES_AT_ONCE / streams, TEXT_BYTES_AT_ONCE / Math.max(1, textBytesPerRow)));
-            RoaringBitmap live = RoaringBitmap.bitmapOfRange(from, Math.min(from + step, end));
-            masked.dead().removeFrom(live);
-            batch.clear();
-            reader.readRows(run, live.toArray(), 0, live.getCardinality(), batch);
-            sum += ActionDigest.ofAdds(batch);
-            textBytesPerRow = batch.rows() == 0 ? textBytesPerRow : batch.textBytes() / batch.rows();
-            from += step;
-            storage.resources().cores().yieldToUrgent();
-        }
-        return sum;
     }
 
     private boolean isIn(Snapshot other, LiveRun run) {
