@@ -8,7 +8,7 @@ Fixed. Listed as operator/01. Breaks O6.
 
 **Cause.** Cleanup moved the floor to the drop at once, and deletes every version of what it deletes. A next table of the same name did the same by its own retention.
 
-**Fix.** A drop first stores a hold, `holds/<slot>-<seconds>`. Until that time, a retention and one round of cleanup later, the floor does not pass that slot, whatever has the name. The hold is an object of its own because the log's entry has no time, and adding one would change the format.
+**Fix.** A drop first stores a hold, `holds/<slot>-<seconds>`. Until that time, a retention and one round of cleanup later, the floor does not pass that slot, whatever has the name. Meanwhile the floor may rise to the root of an earlier drop whose hold has ended, or a name that is dropped every day would never be cleaned up. The hold is an object of its own because the log's entry has no time, and adding one would change the format.
 
 **Test.** `PointInTimeTest.soDoesOneJustBeforeADrop`. `RetentionTest.aDroppedTableLeavesAlmostNothingBehind` now waits for the retention, and asserts the same.
 

@@ -12,9 +12,11 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Upkeep;
 import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -70,7 +72,8 @@ public final class Cleaner {
         Optional<RootName> floor = (state.exists() ? expiredRoots(state) : rootOfDroppedTable(state).stream())
                 .takeWhile(root -> root.slot() > before.floorSlot() && new Holds(table).allow(root.slot()))
                 .filter(check::isSound)
-                .findFirst();
+                .findFirst()
+                .or(() -> rootsOfEarlierDrops(state).filter(check::isSound).findFirst());
         Cleanup wanted = new Cleanup(
                 horizonSlot,
                 floor.map(RootName::slot).orElse(before.floorSlot()),
@@ -174,6 +177,21 @@ public final class Cleaner {
             checkpointer.checkpointNow();
         }
         return newest.filter(root -> root.slot() >= state.upkeep().repairedSlot());
+    }
+
+    /** A name that is dropped more often than its retention is never free of holds, but its older ones end. */
+    private Stream<RootName> rootsOfEarlierDrops(TableState state) {
+        long floorSlot = state.upkeep().cleanup().floorSlot();
+        if (floorSlot >= state.createdSlot()) {
+            return Stream.empty();
+        }
+        Set<Long> tables = new HashSet<>(Set.of(state.createdSlot()));
+        return table.roots()
+                .atOrBefore(state.createdSlot(), 0)
+                .takeWhile(root ->
+                        root.slot() > floorSlot && root.slot() >= state.upkeep().repairedSlot())
+                .filter(root -> tables.add(root.createdSlot()) && new Holds(table).allow(root.slot()))
+                .filter(root -> isReadable(root) && !table.roots().read(root).exists());
     }
 
     private boolean isReadable(RootName root) {

@@ -7,10 +7,12 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -139,6 +141,24 @@ class PointInTimeTest {
         setBackTo(point);
 
         assertWhole(point);
+    }
+
+    @Test
+    void aNameThatIsDroppedMoreOftenThanItsRetentionIsStillCleanedUp() {
+        TableDefinition definition = fixture.table().describe(At.newest()).definition();
+        List<Integer> objects = new ArrayList<>();
+        for (int round = 0; round < 12; round++) {
+            TableFixture.commit(fixture.table(), Model.Edit.add("file", 1), true, CommitOptions.NONE);
+            idle(5);
+            fixture.table().drop();
+            idle(5);
+            fixture.ledger().create(TableFixture.NAME, definition);
+            objects.add(fixture.objects("").size());
+        }
+
+        assertThat(objects.get(11)).isLessThanOrEqualTo(objects.get(5) + 3);
+        fixture.restart();
+        assertThat(fixture.table().verify().problems()).isEmpty();
     }
 
     @Test
