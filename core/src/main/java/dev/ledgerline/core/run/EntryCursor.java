@@ -3,6 +3,7 @@ package dev.ledgerline.core.run;
 import static dev.ledgerline.core.run.Checks.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -12,6 +13,8 @@ public final class EntryCursor {
     /** Stays in a core's own cache between being read and being decoded. */
     private static final int LONGEST_READ_BYTES = 60 << 10;
 
+    private static final int SHORT_DICTIONARY_BYTES = 4 << 10;
+
     private Run run;
     private @Nullable ChosenRows chosenRows;
     private final SectionReader sections;
@@ -19,6 +22,11 @@ public final class EntryCursor {
 
     private @Nullable OpenPart open;
     private @Nullable BytesVector dictionary;
+
+    /** One that is longer than what the cursor's owner has allowed for is left to the cache. */
+    private @Nullable WeakReference<BytesVector> longDictionary;
+
+    private final int mostDictionaryBytes;
     private ByteSource page = new ByteSource();
     /** Zero while no page is open. */
     private int pageEndRow;
@@ -36,11 +44,13 @@ public final class EntryCursor {
         this.run = run;
         this.chosenRows = chosenRows;
         this.sections = new SectionReader(readAheadBytes);
+        this.mostDictionaryBytes = SHORT_DICTIONARY_BYTES + readAheadBytes / 2;
     }
 
     /** Starts over on these rows of any run, as {@link Run#entries(RoaringBitmap)} would, but keeps its buffers. */
     public EntryCursor restart(Run other, RoaringBitmap rows) {
         run = other;
+        longDictionary = null;
         chosenRows = chosenRows == null ? new ChosenRows(rows) : chosenRows.restart(rows);
         open = null;
         row = -1;
@@ -133,10 +143,14 @@ public final class EntryCursor {
 
     /** The partition values of this row's part, as text. It is mostly the same object until the cursor leaves the part. */
     public BytesVector partitionDictionary() {
-        BytesVector texts = dictionary;
+        BytesVector texts = dictionary != null || longDictionary == null ? dictionary : longDictionary.get();
         if (texts == null) {
             texts = part().partitionDictionary();
-            dictionary = texts;
+            if (chosenRows != null || texts.retainedBytes() <= mostDictionaryBytes) {
+                dictionary = texts;
+            } else {
+                longDictionary = new WeakReference<>(texts);
+            }
         }
         return texts;
     }
@@ -196,9 +210,11 @@ public final class EntryCursor {
         OpenPart current = open;
         if (current == null || !current.part().contains(target)) {
             Part part = run.part(run.partOf(target));
-            current = new OpenPart(part, part.pageIndex());
+            // A merge has a cursor open for each of up to thousands of runs.
+            current = new OpenPart(chosenRows == null ? part.entriesOnly() : part, part.pageIndex());
             open = current;
             dictionary = null;
+            longDictionary = null;
         }
         Part part = current.part();
         PageIndex pages = current.pages();

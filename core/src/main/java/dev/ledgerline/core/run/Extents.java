@@ -26,6 +26,13 @@ final class Extents implements Retained {
         return index < lengths.length ? lengths[index] : 0;
     }
 
+    Extents first(int count) {
+        Extents first = new Extents(0);
+        first.offsets = Arrays.copyOf(offsets, count);
+        first.lengths = Arrays.copyOf(lengths, count);
+        return first;
+    }
+
     /** Where the last section ends. */
     long end() {
         long end = 0;

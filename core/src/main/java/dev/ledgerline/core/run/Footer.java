@@ -103,6 +103,11 @@ final class Footer implements Retained {
         return position < 0 ? -1 : leadingSections + position;
     }
 
+    /** Enough to read the entries. In a wide table, the rest is nearly all of it. */
+    Footer withoutStreams() {
+        return new Footer(version, zoneStarts, keys, new int[0], sections.first(leadingSections), leadingSections);
+    }
+
     int[] streamCodes() {
         return streamCodes;
     }

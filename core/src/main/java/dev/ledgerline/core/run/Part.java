@@ -199,8 +199,13 @@ public final class Part {
     }
 
     BytesVector partitionDictionary() {
-        return section(PartSections.PARTITION_DICTIONARY, in -> PartitionDictionary.readFrom(in, rows()))
+        return object.section(footer, PartSections.PARTITION_DICTIONARY, in -> PartitionDictionary.readFrom(in, rows()))
                 .texts();
+    }
+
+    /** A part that seems to have no streams, and so holds little however wide the table is. */
+    Part entriesOnly() {
+        return new Part(object, footer.withoutStreams(), firstRow);
     }
 
     private BlockDirectory directory(int section, StreamId stream) {

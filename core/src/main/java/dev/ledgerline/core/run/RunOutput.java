@@ -5,8 +5,6 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +25,7 @@ final class RunOutput implements AutoCloseable {
     private final LongVector partRows = new LongVector();
     private final BytesVector firstPaths = new BytesVector();
     private final Extents sections = new Extents(0);
-    private final SortedMap<Integer, Bounds> bounds = new TreeMap<>();
+    private final PartBounds bounds;
     private ObjectWriter.@Nullable Written lastWritten;
     private long rows;
     private long bytes;
@@ -40,6 +38,7 @@ final class RunOutput implements AutoCloseable {
         this.store = target.store();
         this.id = new RunId(bornSlot, platform.randomLong(), platform.randomLong());
         this.inlineLimitBytes = inlineLimitBytes;
+        this.bounds = new PartBounds(target.resources());
     }
 
     /** The part before must have all its entries. */
@@ -57,9 +56,7 @@ final class RunOutput implements AutoCloseable {
         partRows.set(part, footer.rows());
         firstPaths.copy(part, footer.keys().paths(), 0);
         sections.set(part, written.footerOffset, written.footerLength);
-        streams.forEach((code, directory) -> bounds.computeIfAbsent(
-                        code, absent -> Bounds.empty(StreamId.ofCode(code).kind(), 0))
-                .cover(part, directory.bounds(), 0, footer.zones()));
+        bounds.add(part, footer.zones(), streams);
     }
 
     /** Call it once every part has finished. Null if there was none. */
@@ -82,12 +79,11 @@ final class RunOutput implements AutoCloseable {
             starts[part + 1] = starts[part] + (int) partRows.get(part);
         }
         firstPaths.set(parts, lastPath.bytes, 0, lastPath.size);
-        int[] codes = bounds.keySet().stream().mapToInt(Integer::intValue).toArray();
+        int[] codes = bounds.streamCodes();
         try (ObjectWriter out = new ObjectWriter(store, id, Layout.MANIFEST, 0)) {
-            int section = parts;
-            for (Bounds stream : bounds.values()) {
-                stream.writeTo(parts, encoder, out.section());
-                out.endSection(sections, section++);
+            for (int stream = 0; stream < codes.length; stream++) {
+                bounds.takeNext(codes[stream], parts).writeTo(parts, encoder, out.section());
+                out.endSection(sections, parts + stream);
             }
             return out.finish(new Footer(starts, new KeyZones(firstPaths), codes, sections, parts), encoder, false);
         }
@@ -95,6 +91,7 @@ final class RunOutput implements AutoCloseable {
 
     @Override
     public void close() {
+        bounds.close();
         if (isSettled || parts == 0) {
             return;
         }
