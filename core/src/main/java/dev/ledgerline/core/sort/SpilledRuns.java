@@ -38,7 +38,7 @@ final class SpilledRuns implements AutoCloseable {
 
     void write(SortBuffer sortedAdds, SortBuffer sortedRemoves) {
         if (spill == null) {
-            spill = resources.disk().newSpill();
+            spill = resources.disk().newSortSpill();
         }
         Runs runs = new Runs(spill, resources);
         write(sortedAdds, runs, adds);

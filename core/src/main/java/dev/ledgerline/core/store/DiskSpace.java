@@ -6,6 +6,8 @@ import dev.ledgerline.core.memory.Sizes;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -47,6 +49,7 @@ final class DiskSpace {
     private final Map<LocalFolder, FileStore> devices;
     private final CacheFiles cacheFiles = new CacheFiles();
     private final Map<String, CacheFile> kept = new ConcurrentHashMap<>();
+    private final Map<Object, Long> bytesBySort = new HashMap<>();
     private long spillBytes;
     private long grownUncheckedBytes;
     private int spillFiles;
@@ -109,10 +112,16 @@ final class DiskSpace {
     }
 
     /** Charges for a spill file that grows from one size to another, or refuses. */
-    synchronized void growSpill(long fromBytes, long toBytes) {
+    synchronized void growSpill(@Nullable Object sort, long fromBytes, long toBytes) {
         long extra = inBlocks(toBytes) - inBlocks(fromBytes);
         boolean isNew = fromBytes == 0 && toBytes > 0;
         if (!makeRoom(extra, isNew)) {
+            long ofOthers = bytesOfOtherSorts(sort);
+            if (ofOthers > 0 && extra <= capBytes - (usedBytes() - cacheBytes()) + ofOthers) {
+                throw LedgerlineException.busy(
+                        "Other commits hold %s of the spill cap of %s. Nothing was written. Try again, or raise --spill-cap."
+                                .formatted(Sizes.describe(ofOthers), Sizes.describe(capBytes)));
+            }
             throw new LedgerlineException(
                     ErrorCode.SPILL_CAP_EXCEEDED,
                     ("This work needs more local disk than the spill cap of %s leaves (%s is spilled already). Nothing"
@@ -120,19 +129,34 @@ final class DiskSpace {
                             .formatted(Sizes.describe(capBytes), Sizes.describe(spillBytes)));
         }
         keepDevicesFree(extra);
-        spillBytes += extra;
+        chargeSpill(sort, extra);
         spillFiles += isNew ? 1 : 0;
         notePeak();
     }
 
-    synchronized void releaseSpill(long bytes) {
-        spillBytes -= inBlocks(bytes);
+    synchronized void releaseSpill(@Nullable Object sort, long bytes) {
+        chargeSpill(sort, -inBlocks(bytes));
         spillFiles -= bytes > 0 ? 1 : 0;
     }
 
+    private void chargeSpill(@Nullable Object sort, long bytes) {
+        spillBytes += bytes;
+        if (sort != null) {
+            bytesBySort.merge(sort, bytes, Long::sum);
+            bytesBySort.remove(sort, 0L);
+        }
+    }
+
+    /** A spill that is no sort's may serve one, as its merge does. It is taken to serve the largest. */
+    private long bytesOfOtherSorts(@Nullable Object sort) {
+        LongSummaryStatistics sorts =
+                bytesBySort.values().stream().mapToLong(Long::longValue).summaryStatistics();
+        return sorts.getSum() - (sort == null ? Math.max(0, sorts.getMax()) : bytesBySort.getOrDefault(sort, 0L));
+    }
+
     /** Charges a spill file as a cache file from now on. */
-    synchronized CacheFile moveToCache(LocalFile file) {
-        releaseSpill(file.size());
+    synchronized CacheFile moveToCache(@Nullable Object sort, LocalFile file) {
+        releaseSpill(sort, file.size());
         CacheFile moved = new CacheFile(this, file, LocalFolder.SCRATCH, "");
         if (!growCache(moved, file.size())) {
             moved.deleteFromDisk();

@@ -87,7 +87,12 @@ public final class LocalDisk implements AutoCloseable {
 
     /** Does no I/O until something is written. */
     public Spill newSpill() {
-        return new Spill(this);
+        return new Spill(this, null);
+    }
+
+    /** A spill for a commit's sort, of which each commit has one. So what other sorts hold is another request's. */
+    public Spill newSortSpill() {
+        return new Spill(this, new Object());
     }
 
     /** An empty cache file, which is spare and ends with the process. */

@@ -13,15 +13,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A private, unsynced store on the local disk, for one piece of work. Closing it deletes all that it holds. A write
- * that would cross the spill cap, or finds the disk full, fails with {@code spill_cap_exceeded}. Thread-safe.
+ * that would cross the spill cap, or finds the disk full, fails with {@code spill_cap_exceeded}, or with {@code busy} if
+ * other commits hold the room. Thread-safe.
  */
 public final class Spill implements Store, AutoCloseable {
     private final LocalDisk disk;
+    private final @Nullable Object sort;
     private final NavigableMap<String, SpillFile> finished = new ConcurrentSkipListMap<>(Names.ORDER);
     private final Set<SpillFile> owned = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
-    Spill(LocalDisk disk) {
+    /** @param sort stands for this spill in the disk's accounts, if it is a sort's */
+    Spill(LocalDisk disk, @Nullable Object sort) {
+        this.sort = sort;
         this.disk = disk;
     }
 
@@ -146,7 +150,7 @@ public final class Spill implements Store, AutoCloseable {
         public synchronized void write(ByteBuffer bytes) {
             requireOwned();
             if (bytes.hasRemaining()) {
-                disk.space().growSpill(file.size(), file.size() + bytes.remaining());
+                disk.space().growSpill(sort, file.size(), file.size() + bytes.remaining());
                 fill(file.extend(bytes.remaining()), bytes);
                 bytes.position(bytes.limit());
             }
@@ -175,12 +179,12 @@ public final class Spill implements Store, AutoCloseable {
         synchronized void discard() {
             if (owned.remove(this)) {
                 file.delete();
-                disk.space().releaseSpill(file.size());
+                disk.space().releaseSpill(sort, file.size());
             }
         }
 
         synchronized @Nullable CacheFile toCacheFile() {
-            return owned.remove(this) ? disk.space().moveToCache(file) : null;
+            return owned.remove(this) ? disk.space().moveToCache(sort, file) : null;
         }
 
         private void requireOwned() {

@@ -102,6 +102,25 @@ class LocalDiskTest {
     }
 
     @Test
+    void aSortThatWouldFitAloneIsToldToTryAgain() {
+        try (Spill second = disk.newSortSpill();
+                Spill merge = disk.newSpill()) {
+            second.create("a", ByteBuffer.allocate(300_000));
+            try (Spill first = disk.newSortSpill()) {
+                first.create("a", ByteBuffer.allocate(600_000));
+                assertFailsWith(
+                        ErrorCode.BUSY, "Other commits", () -> second.create("b", ByteBuffer.allocate(300_000)));
+                assertFailsWith(ErrorCode.BUSY, "Other commits", () -> merge.create("b", ByteBuffer.allocate(300_000)));
+                assertFailsWith(
+                        ErrorCode.SPILL_CAP_EXCEEDED, "cap of", () -> second.create("b", ByteBuffer.allocate(800_000)));
+            }
+            second.create("b", ByteBuffer.allocate(300_000));
+            assertFailsWith(
+                    ErrorCode.SPILL_CAP_EXCEEDED, "cap of", () -> merge.create("b", ByteBuffer.allocate(600_000)));
+        }
+    }
+
+    @Test
     void aDiskThatTakesNoWritesGivesAClearRefusal() throws IOException {
         Path folder = directory.resolve("ledgerline-files");
         Files.delete(folder);
