@@ -146,6 +146,22 @@ class HeapAccountTest {
     }
 
     @Test
+    void icebergReadersOfManySchemasHoldOneAtATime() {
+        served.send("PUT " + TABLE, "{\"schema\":[" + join(1_900, i -> column("c".repeat(100) + i)) + "]}")
+                .expect(201);
+        IntStream.range(0, 99).forEach(i -> served.send("PATCH " + TABLE, "{\"addColumns\":[" + column("x" + i) + "]}")
+                .expect(200));
+        String route = "/iceberg/v1/namespaces/default/tables/t?snapshots=refs";
+        assertThat(served.get(route).expect(200).body().split("\"type\":\"struct\"", -1))
+                .hasSize(1 + 1 + 100);
+
+        IntStream.range(0, 3).forEach(reader -> stalled.add(served.connect().begin("GET " + route)));
+        Served.await("they stream", () -> served.metric("ledgerline_lane_running{lane=\"streams\"}") >= 2);
+        assertAccounted();
+        assertThat(used("network")).as("with replies of 30 MB each").isLessThan(10 << 20);
+    }
+
+    @Test
     void waitersThatHaveGoneGiveUpTheirPlaces() {
         create(TABLE, 1, "long");
         int waiters = 1_500;
@@ -217,6 +233,10 @@ class HeapAccountTest {
 
     private static String schema(int columns, String type) {
         return "\"schema\":[" + join(columns, i -> "{\"name\":\"c" + i + "\",\"type\":\"" + type + "\"}") + "]";
+    }
+
+    private static String column(String name) {
+        return "{\"name\":\"" + name + "\",\"type\":\"long\"}";
     }
 
     private static String wideAdd(int file, int columns) {

@@ -10,7 +10,9 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads a table's past commits out of its log. Thread-safe. */
@@ -50,6 +52,17 @@ final class CommitHistory {
         }
         table.versions().forEach(head, Math.max(0, first - 1), last, commit -> commits.push(commit.info()));
         return List.copyOf(commits);
+    }
+
+    /** The number of columns after each version that brought a definition. */
+    Map<Long, Integer> columnCounts(TableState head, long after, long last) {
+        Map<Long, Integer> counts = new HashMap<>();
+        table.versions().forEach(head, after, last, commit -> {
+            if (commit.definition() != null) {
+                counts.put(commit.version(), commit.definition().schema().size());
+            }
+        });
+        return counts;
     }
 
     private CommitInfo creationInfo(TableState head) {

@@ -28,7 +28,9 @@ import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -243,6 +245,14 @@ public final class Table {
             throw LedgerlineException.badRequest("The limit must be from 1 to " + MAX_HISTORY + ".");
         }
         return withHead(head -> history.history(head, beforeVersion, limit));
+    }
+
+    /** How many columns there were at the retained version {@code first}, and after each alter up to {@code last}. */
+    public NavigableMap<Long, Integer> columnCounts(long first, long last) {
+        NavigableMap<Long, Integer> counts = new TreeMap<>();
+        counts.put(first, read(At.version(first)).definition().schema().size());
+        counts.putAll(withHead(head -> history.columnCounts(head, first, last)));
+        return counts;
     }
 
     /**

@@ -2,10 +2,15 @@ package dev.ledgerline.server.iceberg;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
+import dev.ledgerline.server.http.ListingReply;
+import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.http.Problem;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
@@ -26,12 +31,14 @@ public final class IcebergCatalog {
 
     private final Ledger ledger;
     private final Admission lanes;
+    private final Cache cache;
     private final List<Route> routes = new ArrayList<>();
     private final List<String> endpoints = new ArrayList<>();
 
     public IcebergCatalog(Ledger ledger, Resources resources, Admission lanes) {
         this.ledger = ledger;
         this.lanes = lanes;
+        this.cache = resources.cache();
         ScanPlanning planning = new ScanPlanning(ledger, resources, lanes);
         String paging = "pageToken&pageSize";
         routes.add(Route.of("icebergConfig", "GET " + ROOT + "/v1/config?warehouse", Role.READ, this::config));
@@ -98,12 +105,15 @@ public final class IcebergCatalog {
         int snapshots = "refs".equals(exchange.query().optionalText("snapshots"))
                 ? TableMetadata.RECENT_SNAPSHOTS
                 : TableMetadata.ALL_SNAPSHOTS;
-        exchange.runIn(
-                lanes.tasks(),
-                () -> exchange.sendJson(
-                        200,
-                        TableMetadata.load(
-                                ledger.table(name.table()), name.at(), snapshots, Reader.isPyIceberg(exchange))));
+        exchange.runIn(lanes.tasks(), () -> {
+            Table table = name.open(ledger, exchange);
+            TableInfo info = table.describe(name.at());
+            boolean forPyIceberg = Reader.isPyIceberg(exchange);
+            ListingReply.sendUnframed(
+                    exchange,
+                    MediaTypes.JSON,
+                    reader -> reader.accept(TableMetadata.load(table, info, snapshots, forPyIceberg, cache)));
+        });
     }
 
     private static void requireOurs(@Nullable String namespace) {

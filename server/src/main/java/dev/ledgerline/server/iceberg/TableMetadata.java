@@ -1,23 +1,31 @@
 package dev.ledgerline.server.iceberg;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Table;
+import dev.ledgerline.server.http.Listing;
+import dev.ledgerline.server.routes.JsonList;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Describes a table as Iceberg metadata in which each version is a snapshot with that number. */
 final class TableMetadata {
@@ -27,6 +35,9 @@ final class TableMetadata {
     static final int ALL_SNAPSHOTS = 1_000;
 
     static final String FOLDER = Storage.FOLDER + "/" + Storage.ICEBERG_FOLDER;
+
+    /** A field's nodes in the schema and in the name mapping. */
+    private static final int BYTES_PER_FIELD = 1024;
 
     private final Table table;
     private final TableInfo info;
@@ -42,16 +53,20 @@ final class TableMetadata {
         }
     }
 
-    /** The reply to "load table", with at most {@code snapshots} versions up to the one asked for. */
-    static ObjectNode load(Table table, At at, int snapshots, boolean forPyIceberg) {
-        TableInfo info = table.describe(at);
+    /**
+     * The reply to "load table", with at most {@code snapshots} versions up to that of {@code info}. Each may have a
+     * schema of its own, so the schemas come last and are written one at a time.
+     */
+    static Listing.Source load(Table table, TableInfo info, int snapshots, boolean forPyIceberg, Cache cache) {
+        TableMetadata metadata = new TableMetadata(table, info, forPyIceberg);
         ObjectNode reply = JsonNodeFactory.instance.objectNode();
         reply.put("metadata-location", locationOf(info));
-        reply.set(
-                "metadata",
-                new TableMetadata(table, info, forPyIceberg).metadata(table.history(info.version() + 1, snapshots)));
         reply.putObject("config").put("scan-planning-mode", "server");
-        return reply;
+        reply.set("metadata", metadata.withoutSchemas(snapshots));
+        String whole = reply.toString();
+        String opening = whole.substring(0, whole.length() - "}}".length()) + ",\"schemas\":[";
+        long heldBytes = (long) BYTES_PER_FIELD * info.definition().leaves().size() + opening.length();
+        return new JsonList(opening, metadata.schemas().iterator(), "]}}", cache, heldBytes);
     }
 
     /**
@@ -62,7 +77,9 @@ final class TableMetadata {
     static void provideFile(Table table, TableInfo info, Store folder) {
         String name = FOLDER + fileOf(info);
         if (folder.size(name) < 0) {
-            ObjectNode metadata = new TableMetadata(table, info, false).metadata(table.history(info.version() + 1, 1));
+            TableMetadata newest = new TableMetadata(table, info, false);
+            ObjectNode metadata = newest.withoutSchemas(1);
+            newest.schemas().forEach(metadata.putArray("schemas")::add);
             folder.create(name, ByteBuffer.wrap(Json.toBytes(metadata)));
         }
     }
@@ -88,7 +105,7 @@ final class TableMetadata {
         return info.partitionBy().isEmpty() ? 0 : 1;
     }
 
-    private ObjectNode metadata(List<CommitInfo> newestFirst) {
+    private ObjectNode withoutSchemas(int mostSnapshots) {
         ObjectNode metadata = JsonNodeFactory.instance
                 .objectNode()
                 .put("format-version", 2)
@@ -116,34 +133,42 @@ final class TableMetadata {
                 // To Iceberg's cleanup every data file would be an orphan.
                 .put("gc.enabled", "false");
         metadata.putObject("refs").putObject("main").put("type", "branch").put("snapshot-id", info.version());
-        List<ObjectNode> snapshots = snapshots(newestFirst);
+        List<ObjectNode> snapshots = snapshots(table.history(info.version() + 1, mostSnapshots));
         metadata.putArray("snapshots").addAll(snapshots);
         ArrayNode log = metadata.putArray("snapshot-log");
         snapshots.forEach(snapshot -> log.add(snapshot.deepCopy().retain("snapshot-id", "timestamp-ms")));
-        ArrayNode schemas = metadata.putArray("schemas").add(EmptyDeletes.schema());
-        schemaIds.forEach(id -> schemas.add(schema.schema(id)));
         return metadata;
+    }
+
+    /** Those that the snapshots of {@link #withoutSchemas} name, each made when it is taken. */
+    private Stream<JsonNode> schemas() {
+        return Stream.concat(
+                Stream.of(EmptyDeletes.schema()), schemaIds.stream().map(schema::schema));
     }
 
     /** Oldest first. */
     private List<ObjectNode> snapshots(List<CommitInfo> newestFirst) {
         List<ObjectNode> snapshots = new ArrayList<>();
-        int schemaId = schema.id();
-        boolean mayHaveAltered = false;
+        NavigableMap<Long, Integer> columns = columnCounts(newestFirst);
         for (CommitInfo commit : newestFirst) {
-            // A client takes only snapshots from the longer list, so those cannot bring schemas of their own.
-            if (mayHaveAltered && snapshots.size() < RECENT_SNAPSHOTS) {
-                schemaId = table.read(At.version(commit.version()))
-                        .definition()
-                        .schema()
-                        .size();
-            }
+            int schemaId = Objects.requireNonNullElse(columns.floorEntry(commit.version()), columns.firstEntry())
+                    .getValue();
             schemaIds.add(schemaId);
             snapshots.add(snapshot(commit, schemaId));
-            mayHaveAltered = commit.added() == 0 && commit.removed() == 0;
         }
         Collections.reverse(snapshots);
         return snapshots;
+    }
+
+    /** A client takes only snapshots from the longer list, so those cannot bring schemas of their own. */
+    private NavigableMap<Long, Integer> columnCounts(List<CommitInfo> newestFirst) {
+        List<CommitInfo> recent = newestFirst.subList(0, Math.min(newestFirst.size(), RECENT_SNAPSHOTS));
+        boolean mayHaveAltered = recent.stream()
+                .limit(Math.max(0, recent.size() - 1))
+                .anyMatch(commit -> commit.added() == 0 && commit.removed() == 0);
+        return mayHaveAltered
+                ? table.columnCounts(recent.get(recent.size() - 1).version(), info.version())
+                : new TreeMap<>(Map.of(info.version(), schema.id()));
     }
 
     private ObjectNode snapshot(CommitInfo commit, int schemaId) {

@@ -2,6 +2,10 @@ package dev.ledgerline.server.iceberg;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.table.Table;
+import dev.ledgerline.server.http.Exchange;
+import dev.ledgerline.server.routes.Tables;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 
@@ -10,6 +14,12 @@ import java.time.format.DateTimeParseException;
  * {@code shipments@1234} and {@code shipments@2026-12-01T08:00:00Z} name the table as it was then.
  */
 record TableName(String table, At at) {
+    /** May block. */
+    Table open(Ledger ledger, Exchange exchange) {
+        Tables.admit(ledger, exchange, table);
+        return ledger.table(table);
+    }
+
     static TableName parse(String name) {
         int mark = name.indexOf('@');
         if (mark < 0) {

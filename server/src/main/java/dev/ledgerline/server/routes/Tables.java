@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What every route under /v1/tables/{table} does alike. */
-record Tables(Ledger ledger, Resources resources) {
+public record Tables(Ledger ledger, Resources resources) {
     private static final String ID = "Ledgerline-Table-Id";
     private static final String AGE = "Ledgerline-Age-Ms";
     private static final Pattern MILLISECONDS = Pattern.compile("[0-9]{1,12}");
@@ -25,12 +25,17 @@ record Tables(Ledger ledger, Resources resources) {
     }
 
     Table open(Exchange exchange, @Nullable String id) {
-        Allowance.Share memory = ledger.admit(exchange.table());
+        admit(ledger, exchange, exchange.table());
+        Table table = identified(exchange, ledger.table(exchange.table(), id));
+        return exchange.header("Idempotency-Key") == null ? table : table.forRequestOfAge(ageOf(exchange));
+    }
+
+    /** Reads a closed table in, once there is memory for it, which the request's step then holds. */
+    public static void admit(Ledger ledger, Exchange exchange, String name) {
+        Allowance.Share memory = ledger.admit(name);
         if (memory != null) {
             exchange.steps().holdDuringStep(memory::close);
         }
-        Table table = identified(exchange, ledger.table(exchange.table(), id));
-        return exchange.header("Idempotency-Key") == null ? table : table.forRequestOfAge(ageOf(exchange));
     }
 
     /** The time since the first copy was sent, as far as the client tells and this process has seen. */
