@@ -20,7 +20,6 @@ import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
-import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
@@ -30,9 +29,8 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -51,6 +49,13 @@ final class Cbor {
             .addModule(byteStrings())
             .build();
 
+    private static final int LONG_BODY_BYTES = 256 << 10;
+    private static final long HEAP_BYTES_PER_LONG_BODY = 64L << 20;
+
+    /** Decoding a long body takes many times its size for a moment, and waits for nothing, so few do it at once. */
+    private static final Semaphore LONG_BODIES =
+            new Semaphore((int) Math.min(64, 1 + Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LONG_BODY));
+
     private Cbor() {}
 
     static byte[] write(Object value) throws IOException {
@@ -58,26 +63,20 @@ final class Cbor {
     }
 
     static <T> T read(byte[] bytes, int offset, int length, Class<T> type) throws IOException {
-        return MAPPER.readValue(bytes, offset, length, type);
+        if (length < LONG_BODY_BYTES) {
+            return MAPPER.readValue(bytes, offset, length, type);
+        }
+        LONG_BODIES.acquireUninterruptibly();
+        try {
+            return MAPPER.readValue(bytes, offset, length, type);
+        } finally {
+            LONG_BODIES.release();
+        }
     }
 
-    /** For a body that is too large to hold. What makes one so is many definitions, so they share their columns. */
+    /** For a body that is too large to hold. What makes one so is many definitions, and they share their columns. */
     static <T> T readLarge(InputStream body, Class<T> type) throws IOException {
-        Map<Field, Field> seen = new HashMap<>();
-        SimpleModule sharing = new SimpleModule();
-        addDecoder(sharing, TableDefinition.class, bytes -> {
-            TableDefinition whole = Json.mapper().readValue(bytes, TableDefinition.class);
-            return new TableDefinition(
-                    whole.schema().stream()
-                            .map(column -> seen.computeIfAbsent(column, first -> first))
-                            .toList(),
-                    whole.partitionBy(),
-                    whole.checkpointInterval(),
-                    whole.retention(),
-                    whole.keyRetention(),
-                    whole.root());
-        });
-        return MAPPER.copy().registerModule(sharing).readValue(body, type);
+        return MAPPER.readValue(body, type);
     }
 
     private static SimpleModule byteStrings() {
@@ -90,7 +89,7 @@ final class Cbor {
             bitmap.deserialize(ByteBuffer.wrap(bytes));
             return bitmap;
         });
-        addAsJson(module, TableDefinition.class);
+        add(module, TableDefinition.class, Cbor::writeJson, SharedColumns::decode);
         addAsJson(module, TableChange.class);
         addAsJson(module, MergeRequest.class);
         return module;
@@ -108,8 +107,11 @@ final class Cbor {
     }
 
     private static <T> void addAsJson(SimpleModule module, Class<T> type) {
-        add(module, type, (value, out) -> out.write(Json.toBytes(value)), bytes -> Json.mapper()
-                .readValue(bytes, type));
+        add(module, type, Cbor::writeJson, bytes -> Json.mapper().readValue(bytes, type));
+    }
+
+    private static void writeJson(Object value, DataOutputStream out) throws IOException {
+        out.write(Json.toBytes(value));
     }
 
     private static <T> void add(SimpleModule module, Class<T> type, Encoder<T> encoder, Decoder<T> decoder) {
@@ -121,10 +123,6 @@ final class Cbor {
                 out.writeBinary(bytes.toByteArray());
             }
         });
-        addDecoder(module, type, decoder);
-    }
-
-    private static <T> void addDecoder(SimpleModule module, Class<T> type, Decoder<T> decoder) {
         module.addDeserializer(type, new JsonDeserializer<T>() {
             @Override
             public T deserialize(JsonParser in, DeserializationContext context) throws IOException {

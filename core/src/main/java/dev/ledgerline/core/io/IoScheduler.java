@@ -199,7 +199,7 @@ public final class IoScheduler {
         /** Takes over a connection from its caller. */
         private void send() {
             running++;
-            platform.start(() -> ioClass.run(this::attempt));
+            platform.startAtOnce(() -> ioClass.run(this::attempt));
         }
 
         private void attempt() {

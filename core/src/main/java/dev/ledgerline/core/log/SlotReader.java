@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Span;
@@ -11,14 +12,22 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a stretch of slots, in as few rounds of requests as its memory allows. For one thread at a time. */
-public final class SlotReader {
-    /** Slots of any size. */
+public final class SlotReader implements AutoCloseable {
+    /** Slots that may not be wanted. */
     private static final int NARROW_ROUND = 16;
 
-    /** Slots of up to {@link #SMALL_SLOT_BYTES}, so that both kinds of round hold about as much. */
+    /** Slots that are likely to be. */
     private static final int WIDE_ROUND = 128;
 
+    /** A longer slot takes a second request to fetch ahead. */
     private static final int SMALL_SLOT_BYTES = 64 << 10;
+
+    /** These need no share of the process's allowance, so that one reader of long slots does not slow all others. */
+    private static final int UNCOUNTED_SLOT_BYTES = 8 << 10;
+
+    /** @param memory gives back what the bytes count against */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Fetched(byte[] bytes, Runnable memory) {}
 
     /** What the slots are read for. */
     enum Use {
@@ -36,7 +45,8 @@ public final class SlotReader {
     private final long first;
     private final long likelyLast;
     private final long last;
-    private final Map<Long, byte[]> fetched = new ConcurrentHashMap<>();
+    private final Map<Long, Fetched> fetched = new ConcurrentHashMap<>();
+    private final Map<Long, Long> sizes = new ConcurrentHashMap<>();
     private long next;
     private long fetchedUpTo;
 
@@ -55,71 +65,111 @@ public final class SlotReader {
     /** Brings the next likely slots from a remote store, which {@link #forEachWhile} otherwise does when it gets there. */
     public void fetchAhead() {
         long end = Math.min(likelyLast, next + WIDE_ROUND - 1);
-        // A few slots are better read whole, whatever their size.
         if (!storage.store().isRemote() || next <= fetchedUpTo || (use != Use.PAST && end - next < NARROW_ROUND)) {
             return;
         }
         fetchedUpTo = end;
-        long[] lacking = LongStream.rangeClosed(next, end)
-                .filter(number -> log.cached(number) == null && !(use == Use.PAST && log.hasCopy(number)))
-                .toArray();
-        storage.fetchSideBySide(lacking.length, i -> fetch(lacking[i], lacking.length <= NARROW_ROUND));
+        long[] lacking = LongStream.rangeClosed(next, end).filter(this::lacks).toArray();
+        storage.fetchSideBySide(lacking.length, i -> fetch(lacking[i]));
     }
 
-    /** Hands over the slots in order, until {@code reader} returns false or one is absent. Returns that slot's number. */
+    /**
+     * Hands over the slots in order, until {@code reader} returns false or one is absent. Returns that slot's number, and
+     * closes this.
+     */
     public long forEachWhile(Predicate<Slot> reader) {
-        while (next <= last) {
-            fetchAhead();
-            Slot atHand = atHand(next);
-            for (Slot slot : atHand == null ? readRound() : new Slot[] {atHand}) {
+        try {
+            for (; next <= last; next++) {
+                fetchAhead();
+                Slot slot = atHand(next);
+                slot = slot == null ? readRound() : slot;
                 if (slot == null || !reader.test(slot)) {
-                    return next;
+                    break;
                 }
-                next++;
             }
+            return next;
+        } finally {
+            close();
         }
-        return next;
     }
 
+    /** Drops what has been fetched. */
+    @Override
+    public void close() {
+        fetched.values().forEach(some -> some.memory.run());
+        fetched.clear();
+    }
+
+    private boolean lacks(long number) {
+        return !fetched.containsKey(number) && log.cached(number) == null && !(use == Use.PAST && log.hasCopy(number));
+    }
+
+    /** Slots are decoded one at a time, since that can take twenty times their size. */
     private @Nullable Slot atHand(long number) {
-        byte[] bytes = fetched.remove(number);
-        if (bytes != null) {
-            return use == Use.KEEP ? log.open(number, bytes) : Log.decode(number, bytes);
+        sizes.remove(number);
+        Fetched some = fetched.remove(number);
+        if (some != null) {
+            some.memory.run();
+            return use == Use.KEEP ? log.open(number, some.bytes) : Log.decode(number, some.bytes);
         }
         Slot cached = log.cached(number);
         return cached == null && use == Use.PAST ? log.readCopy(number) : cached;
     }
 
-    private @Nullable Slot[] readRound() {
+    /** Reads the next slot, and meanwhile fetches some that follow it. */
+    private @Nullable Slot readRound() {
         // A round costs a remote store's latency whatever its width, and a local one the threads that it wakes.
         long width = storage.store().isRemote() ? NARROW_ROUND : Math.min((next - first) / 2, NARROW_ROUND);
-        @Nullable Slot[] slots = new Slot[(int) Math.min(last - next + 1, Math.max(1, width))];
-        storage.resources().cores().forEachBlocking(slots.length, i -> {
-            Slot atHand = atHand(next + i);
-            slots[i] = atHand == null ? log.read(next + i, use == Use.KEEP) : atHand;
+        AtomicReference<@Nullable Slot> slot = new AtomicReference<>();
+        storage.resources().cores().forEachBlocking((int) Math.min(last - next + 1, Math.max(1, width)), i -> {
+            if (i == 0) {
+                slot.set(log.read(next, use == Use.KEEP));
+            } else if (lacks(next + i)) {
+                fetch(next + i);
+            }
         });
-        return slots;
+        return slot.get();
     }
 
-    private void fetch(long number, boolean ofAnySize) {
+    /** Does nothing if there is no memory for the slot. */
+    private void fetch(long number) {
+        String name = Log.nameOf(number);
+        AtomicReference<byte @Nullable []> small = new AtomicReference<>();
+        Allowance.Share memory = null;
         try {
-            byte[] bytes = ofAnySize ? storage.store().read(Log.nameOf(number)) : readIfSmall(Log.nameOf(number));
+            Long known = sizes.get(number);
+            long size = known != null ? known : measure(name, small);
+            if (size > UNCOUNTED_SLOT_BYTES) {
+                sizes.put(number, size);
+                memory = storage.resources().slotsAhead().tryTake(size);
+            }
+            if (size < 0 || (size > UNCOUNTED_SLOT_BYTES && memory == null)) {
+                return;
+            }
+            byte[] bytes = small.get() != null ? small.get() : storage.store().read(name);
             if (bytes != null) {
-                fetched.put(number, bytes);
+                fetched.put(number, new Fetched(bytes, memory == null ? () -> {} : memory::close));
+                memory = null;
             }
         } catch (CorruptException absentOrOversized) {
             // The reader finds that out again if it gets this far.
+        } finally {
+            if (memory != null) {
+                memory.close();
+            }
         }
     }
 
-    private byte @Nullable [] readIfSmall(String name) {
-        AtomicReference<byte @Nullable []> whole = new AtomicReference<>();
-        storage.store().stream(name, new Span(0, SMALL_SLOT_BYTES), (offset, piece, length, size) -> {
+    /** The request that asks a remote store for a slot's size also brings a small one. */
+    private long measure(String name, AtomicReference<byte @Nullable []> small) {
+        if (!storage.store().isRemote()) {
+            return storage.store().size(name);
+        }
+        return storage.store().stream(name, new Span(0, SMALL_SLOT_BYTES), (offset, piece, length, size) -> {
             if (size <= SMALL_SLOT_BYTES) {
-                byte[] bytes = whole.updateAndGet(begun -> begun == null ? new byte[(int) size] : begun);
+                byte[] bytes = small.updateAndGet(begun -> begun == null ? new byte[(int) size] : begun);
                 System.arraycopy(piece, 0, bytes, (int) offset, length);
             }
         });
-        return whole.get();
     }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bound on what one kind of work holds at once, apart from the {@link MemoryBudget}: that work goes on to reserve
@@ -78,6 +79,16 @@ public final class Allowance {
             throw new NoRoomException("The memory for " + what + " is all in use. Try again, or raise --memory.");
         }
         return share;
+    }
+
+    /** Returns null instead of waiting, and for more than there is. */
+    public synchronized @Nullable Share tryTake(long bytes) {
+        if (!waiting.isEmpty() || usedBytes + bytes > totalBytes) {
+            return null;
+        }
+        usedBytes += bytes;
+        used.accept(usedBytes);
+        return new Share(bytes);
     }
 
     public synchronized long usedBytes() {

@@ -1,12 +1,12 @@
 package dev.ledgerline.core.replay;
 
+import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.SlotReader;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.state.StateSize;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
@@ -96,7 +96,7 @@ public final class History {
     private static long bytesOf(TableState state) {
         return state.layout().tailBytes()
                 + 4096L * state.files().runs().size()
-                + (state.identity() == null ? 0 : StateSize.of(state.definition()));
+                + (state.identity() == null ? 0 : DefinitionSize.of(state.definition()));
     }
 
     /**
@@ -119,17 +119,19 @@ public final class History {
     /** A root's name tells which slots follow it, so both are fetched in one round. */
     private TableState replayBetween(Roots.Neighbours near, TableState head, long version) {
         RootName name = near.before();
-        SlotReader slots = log.readPast(name == null ? 0 : name.slot() + 1, near.likelySlotOf(version), head.slot());
-        AtomicReference<TableState> base = new AtomicReference<>(TableState.BLANK);
-        storage.fetchSideBySide(2, i -> {
-            if (i == 0) {
-                slots.fetchAhead();
-            } else if (name != null) {
-                base.set(roots.read(name));
-            }
-        });
-        return new Replay(storage, log, Transitions.trusting(storage), Objects.requireNonNull(base.get()))
-                .toVersion(head, version, slots);
+        try (SlotReader slots =
+                log.readPast(name == null ? 0 : name.slot() + 1, near.likelySlotOf(version), head.slot())) {
+            AtomicReference<TableState> base = new AtomicReference<>(TableState.BLANK);
+            storage.fetchSideBySide(2, i -> {
+                if (i == 0) {
+                    slots.fetchAhead();
+                } else if (name != null) {
+                    base.set(roots.read(name));
+                }
+            });
+            return new Replay(storage, log, Transitions.trusting(storage), Objects.requireNonNull(base.get()))
+                    .toVersion(head, version, slots);
+        }
     }
 
     /** Tells that the newest root is now that of {@code head}, which spares a later read the listing. */

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * One pass over the log from a known state. Not thread-safe.
  *
  * <p>The log's own rewrites keep the tail short. A replay that passes them over folds and compacts for itself, into
- * objects that nothing names yet, so its memory is bounded however long the log is.
+ * objects that nothing names yet, so its memory is bounded however long the log is. So does one that follows a sequencer
+ * with more memory, and meets a longer tail than it can hold.
  */
 public final class Replay {
     /** Well above anything that a sequencer lets the tail grow to between two checkpoints. */
@@ -32,12 +33,17 @@ public final class Replay {
     private final Storage storage;
     private final Log log;
     private final Transitions transitions;
+
+    /** Somewhat more than this process lets the tail grow to as the sequencer. */
+    private final long affordableTailBytes;
+
     private TableState state;
 
     public Replay(Storage storage, Log log, Transitions transitions, TableState start) {
         this.storage = storage;
         this.log = log;
         this.transitions = transitions;
+        this.affordableTailBytes = storage.resources().memory().totalBytes() / 5;
         this.state = start;
     }
 
@@ -115,10 +121,14 @@ public final class Replay {
 
     private void apply(Slot slot, long lastVersion) {
         step(slot, lastVersion);
+        if (state.layout().tailBytes() > affordableTailBytes) {
+            state = state.withUpkeep(state.upkeep().divergedAt(state.slot() - 1));
+        }
         if (!state.upkeep().hasDiverged()) {
             return;
         }
-        if (state.layout().tailBytes() > MAX_TAIL_BYTES) {
+        // The state that this replay began with stays in memory beside it, with a tail of its own.
+        if (state.layout().tailBytes() > Math.min(MAX_TAIL_BYTES, affordableTailBytes / 4)) {
             state = Relayout.foldingTail(storage, state, state.slot()).applyTo(state, storage);
         }
         if (state.files().storedRuns() > MAX_PRIVATE_RUNS) {

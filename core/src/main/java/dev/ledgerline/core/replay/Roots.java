@@ -2,6 +2,7 @@ package dev.ledgerline.core.replay;
 
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Cleanup;
+import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
@@ -84,7 +85,8 @@ public final class Roots {
         if (!RootName.of(root).equals(name)) {
             throw new CorruptException(name.objectName(), "it is the root of another version");
         }
-        cache.put(new CacheKey(this, name), root, 6L * bytes.length);
+        long definitionBytes = root.identity() == null ? 0 : DefinitionSize.of(root.definition());
+        cache.put(new CacheKey(this, name), root, 6L * bytes.length + definitionBytes);
         return root;
     }
 

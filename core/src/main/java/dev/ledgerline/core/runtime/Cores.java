@@ -67,12 +67,12 @@ public interface Cores extends AutoCloseable {
     void close();
 
     static Cores pool(int threads) {
-        return pool(threads, 0);
+        return pool(threads, 0, Platform.system());
     }
 
-    /** With {@code storeThreads} that may wait for the store, if that is more than one loop uses. */
-    static Cores pool(int threads, int storeThreads) {
-        return new PooledCores(threads, storeThreads);
+    /** With {@code storeThreads} that may wait for the store, if that is more than one loop uses, as far as the platform has them. */
+    static Cores pool(int threads, int storeThreads, Platform platform) {
+        return new PooledCores(threads, storeThreads, platform);
     }
 
     /** Runs everything at once on the calling thread. */

@@ -33,12 +33,28 @@ public interface Platform {
         return true;
     }
 
-    /** Runs {@code job} on another thread, at once. The caller bounds how many it starts. */
+    /** Runs {@code job} on another thread, as soon as the process has one for it. */
     default void start(Runnable job) {
         Daemons.POOL.execute(job);
     }
 
+    /** Like {@link #start}, for a job that those may wait for. The caller bounds how many the whole process has. */
+    default void startAtOnce(Runnable job) {
+        start(job);
+    }
+
+    /** Like {@link #start}, for a job that only speeds work up. Returns false if there is no thread to spare. */
+    default boolean tryStart(Runnable helper) {
+        start(helper);
+        return true;
+    }
+
     static Platform system() {
         return SystemPlatform.INSTANCE;
+    }
+
+    /** The real machine, with at most so many threads for {@link #start} and {@link #tryStart} together. */
+    static Platform system(int threads) {
+        return new SystemPlatform(threads);
     }
 }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -14,7 +13,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,22 +44,28 @@ final class PooledCores implements Cores {
     private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
     private final Semaphore displaceable;
     private final Semaphore turns;
-    private final ThreadPoolExecutor storeThreads;
-    private final ThreadPoolExecutor backgroundThread =
-            executor("background", 1, 1, new ArrayBlockingQueue<>(BACKGROUND_QUEUE_JOBS));
+    private final Semaphore storeThreads;
+    private final Platform platform;
+    private final ThreadPoolExecutor backgroundThread = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(BACKGROUND_QUEUE_JOBS),
+            job -> Daemons.named("background", job));
     private final AtomicInteger urgentInFlight = new AtomicInteger();
 
-    PooledCores(int count, int storeThreads) {
+    PooledCores(int count, int storeThreads, Platform platform) {
         if (count < 1) {
             throw new IllegalArgumentException("A pool needs at least one thread.");
         }
         this.count = count;
         this.turns = new Semaphore(count);
-        this.storeThreads =
-                executor("store", 0, Math.max(STORE_THREADS_PER_LOOP, storeThreads), new SynchronousQueue<>());
+        this.platform = platform;
+        this.storeThreads = new Semaphore(Math.max(STORE_THREADS_PER_LOOP, storeThreads));
         this.displaceable = new Semaphore(DISPLACED_THREADS_PER_CORE * count);
         for (int core = 0; core < count; core++) {
-            startThread(core);
+            Daemons.named("core-" + core, this::serve).start();
         }
     }
 
@@ -132,8 +136,7 @@ final class PooledCores implements Cores {
         }
         Loop loop = new Loop(count, job);
         int workers = 1;
-        while (workers < Math.min(count, STORE_THREADS_PER_LOOP)
-                && offer(storeThreads, Trace.carry(loop::runRemaining))) {
+        while (workers < Math.min(count, STORE_THREADS_PER_LOOP) && tryStoreThread(Trace.carry(loop::runRemaining))) {
             workers++;
         }
         loop.complete(Platform.system());
@@ -154,7 +157,7 @@ final class PooledCores implements Cores {
     public <T> Future<T> submitBlocking(Callable<T> job) {
         FutureTask<T> task = new FutureTask<>(job);
         IoClass ioClass = IoClass.current();
-        if (!offer(storeThreads, () -> ioClass.run(task))) {
+        if (!tryStoreThread(() -> ioClass.run(task))) {
             task.run();
         }
         return task;
@@ -162,7 +165,12 @@ final class PooledCores implements Cores {
 
     @Override
     public boolean background(Runnable longJob) {
-        return offer(backgroundThread, () -> runLoggingFailure(longJob));
+        try {
+            backgroundThread.execute(() -> runLoggingFailure(longJob));
+            return true;
+        } catch (RejectedExecutionException full) {
+            return false;
+        }
     }
 
     @Override
@@ -191,7 +199,6 @@ final class PooledCores implements Cores {
     @Override
     public void close() {
         queue.close();
-        storeThreads.shutdown();
         backgroundThread.shutdownNow();
         try {
             backgroundThread.awaitTermination(2, TimeUnit.SECONDS);
@@ -200,21 +207,17 @@ final class PooledCores implements Cores {
         }
     }
 
-    private void startThread(int core) {
-        Thread thread = Daemons.named("core-" + core, () -> serve(core));
-        threads.add(thread);
-        thread.start();
-    }
-
-    private void serve(int core) {
+    private void serve() {
         Thread self = Thread.currentThread();
+        threads.add(self);
         while (threads.contains(self)) {
             try {
                 Runnable job = queue.take();
                 if (job == null) {
+                    threads.remove(self);
                     return;
                 }
-                new StoreWaits.Watch(() -> displace(self, core)).over(job);
+                new StoreWaits.Watch(() -> displace(self)).over(job);
             } catch (InterruptedException meantForACancelledJob) {
                 // The flag is clear again, and the thread serves on.
             }
@@ -223,10 +226,36 @@ final class PooledCores implements Cores {
         displaceable.release();
     }
 
-    private void displace(Thread waiting, int core) {
-        if (displaceable.tryAcquire()) {
+    private void displace(Thread waiting) {
+        if (tryStart(displaceable, this::serve)) {
             threads.remove(waiting);
-            startThread(core);
+        }
+    }
+
+    private boolean tryStoreThread(Runnable job) {
+        return !backgroundThread.isShutdown()
+                && tryStart(storeThreads, () -> {
+                    try {
+                        job.run();
+                    } finally {
+                        storeThreads.release();
+                    }
+                });
+    }
+
+    /** Keeps one of the permits if the job has begun. */
+    private boolean tryStart(Semaphore permits, Runnable job) {
+        if (!permits.tryAcquire()) {
+            return false;
+        }
+        boolean started = false;
+        try {
+            started = platform.tryStart(job);
+            return started;
+        } finally {
+            if (!started) {
+                permits.release();
+            }
         }
     }
 
@@ -236,18 +265,5 @@ final class PooledCores implements Cores {
         } catch (RuntimeException failure) {
             LoggerFactory.getLogger(Cores.class).warn("A background job failed", failure);
         }
-    }
-
-    private static boolean offer(ThreadPoolExecutor executor, Runnable job) {
-        try {
-            executor.execute(job);
-            return true;
-        } catch (RejectedExecutionException full) {
-            return false;
-        }
-    }
-
-    private static ThreadPoolExecutor executor(String name, int kept, int most, BlockingQueue<Runnable> queue) {
-        return new ThreadPoolExecutor(kept, most, 60, TimeUnit.SECONDS, queue, job -> Daemons.named(name, job));
     }
 }

@@ -11,12 +11,16 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /** The real machine. */
 final class SystemPlatform implements Platform {
-    static final SystemPlatform INSTANCE = new SystemPlatform();
+    static final SystemPlatform INSTANCE = new SystemPlatform(Integer.MAX_VALUE);
 
     // Generators seeded from the clock can repeat across a fleet that starts all at once.
     private final SecureRandom random = new SecureRandom();
 
-    private SystemPlatform() {}
+    private final SharedThreads threads;
+
+    SystemPlatform(int mostThreads) {
+        this.threads = new SharedThreads(mostThreads);
+    }
 
     @Override
     public long nowMillis() {
@@ -58,5 +62,20 @@ final class SystemPlatform implements Platform {
     @Override
     public Lock newLock() {
         return new ReentrantLock(true);
+    }
+
+    @Override
+    public void start(Runnable job) {
+        threads.start(job);
+    }
+
+    @Override
+    public void startAtOnce(Runnable job) {
+        Daemons.POOL.execute(job);
+    }
+
+    @Override
+    public boolean tryStart(Runnable helper) {
+        return threads.tryStart(helper);
     }
 }

@@ -27,12 +27,13 @@ public final class WaitingThreads {
                 return;
             }
             queue.add(() -> ioClass.run(job));
-            if (running == most) {
+            if (running > 0) {
+                running += running < most && platform.tryStart(this::serve) ? 1 : 0;
                 return;
             }
             running++;
         }
-        platform.start(this::serve);
+        platform.startAtOnce(this::serve);
     }
 
     /** Runs {@code job} for each index, and waits. The caller takes part, so that a few never wait behind another's hundreds. */

@@ -15,6 +15,7 @@ public record Resources(
         MemoryBudget memory,
         Cache cache,
         Allowance replays,
+        Allowance slotsAhead,
         LocalDisk disk,
         IoScheduler io)
         implements AutoCloseable {
@@ -38,6 +39,11 @@ public record Resources(
     /** Leaves the log room for its slots in flight, their hedges and the reads of the marker. */
     private static final int FEWEST_CALLS = 48;
 
+    /** The launcher leaves room outside the heap for this many threads, beside those of the calls. */
+    private static final long HEAP_BYTES_PER_SHARED_THREAD = 3L << 19;
+
+    private static final int FEWEST_SHARED_THREADS = 60;
+
     private static final int ALWAYS_AFFORDABLE_THREADS = 4;
 
     /** Takes {@code heapBytes} as the part of the heap that is the core's. */
@@ -60,8 +66,9 @@ public record Resources(
     /** Each call in flight holds a thread, so a small heap allows fewer. */
     private static Resources ofProcess(long heapBytes, LocalDisk disk) {
         int calls = (int) Math.min(IoScheduler.MOST_CALLS, Math.max(FEWEST_CALLS, heapBytes / HEAP_BYTES_PER_CALL));
-        Platform platform = Platform.system();
-        return of(platform, coresFor(heapBytes), heapBytes, disk, new IoScheduler(platform, calls));
+        Platform platform =
+                Platform.system((int) Math.max(FEWEST_SHARED_THREADS, heapBytes / HEAP_BYTES_PER_SHARED_THREAD));
+        return of(platform, coresFor(heapBytes, platform), heapBytes, disk, new IoScheduler(platform, calls));
     }
 
     private static Resources of(Platform platform, Cores cores, long heapBytes, LocalDisk disk, IoScheduler io) {
@@ -74,13 +81,16 @@ public record Resources(
                 new MemoryBudget(budget, platform),
                 new Cache(counted - budget, platform),
                 replays,
+                new Allowance("slots read ahead", counted / 10, platform),
                 disk,
                 io);
     }
 
-    private static Cores coresFor(long heapBytes) {
-        return Cores.pool(threadsFor(heapBytes, Runtime.getRuntime().availableProcessors()), (int)
-                Math.min(MOST_STORE_THREADS, heapBytes / HEAP_BYTES_PER_STORE_THREAD));
+    private static Cores coresFor(long heapBytes, Platform platform) {
+        return Cores.pool(
+                threadsFor(heapBytes, Runtime.getRuntime().availableProcessors()),
+                (int) Math.min(MOST_STORE_THREADS, heapBytes / HEAP_BYTES_PER_STORE_THREAD),
+                platform);
     }
 
     /** One for each processor, as far as the heap allows. */

@@ -11,6 +11,7 @@ import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.cluster.SharedJob;
+import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.sequence.Feed;
@@ -123,7 +124,7 @@ final class OpenTable {
         }
         Measured known = measured;
         if (known == null || known.identity != state.identity()) {
-            known = new Measured(state.identity(), StateSize.of(state.definition()));
+            known = new Measured(state.identity(), DefinitionSize.of(state.definition()));
             measured = known;
         }
         Leader leader = currentLeader.current();

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,6 +136,13 @@ final class OpenTables {
         } catch (RuntimeException e) {
             share.close();
             throw e;
+        }
+    }
+
+    /** Runs background work that reads a table in, or reads a closed one, within the same bound as {@link #load}. */
+    <T> T whileLoading(Supplier<T> work) {
+        try (Allowance.Share unused = loading.take(LOADING_BYTES)) {
+            return work.get();
         }
     }
 

@@ -39,6 +39,7 @@ public final class TableSeeder {
                         resources.memory(),
                         resources.cache(),
                         resources.replays(),
+                        resources.slotsAhead(),
                         resources.disk(),
                         resources.io()));
         return new TableSeeder(clock, ledger, ledger.create(name, definition));
