@@ -17,4 +17,4 @@ The sleeps in `HttpListenerTest` and `CoresTest` stay. They only make something 
 
 **Test.** Those named, with `S3FaultTest`, `VersionedBucketTest` and `FetchedEntriesTest`.
 
-**Cost.** A test that wants a slow reply to time out must use `S3Server.clientFor` instead of the relay's own client.
+**Cost.** A test that wants a slow reply to time out must call `FaultyRelay.enforceDeadlines`.

@@ -101,6 +101,11 @@ final class FaultyRelay implements AutoCloseable {
                 .build();
     }
 
+    /** From now on every deadline takes effect on time, for a test of slow replies. */
+    void enforceDeadlines() {
+        stalls.release(Integer.MAX_VALUE / 2);
+    }
+
     /** Requests beyond the script pass. */
     void script(Fault... faults) {
         script.addAll(List.of(faults));
