@@ -22,3 +22,6 @@ landed yet, are a parse error.
 
 **Tried and failed.** Leaving statistics out of the digest would have accepted other actions under a used key, and would
 not have matched stored receipts.
+
+The first form of the fix read runs of keys outside the repair of damage, so a damaged one made a commit `corrupt`. Seeds
+58 and 86 of the simulation showed that.

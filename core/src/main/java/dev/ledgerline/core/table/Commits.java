@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
@@ -44,14 +45,14 @@ final class Commits {
     private final EarlyLookup earlyLookup;
     private final Repeats repeats;
 
-    Commits(TableLog table, Planner planner, EarlyLookup earlyLookup, Router router) {
+    Commits(TableLog table, Planner planner, EarlyLookup earlyLookup, Router router, Recovery recovery) {
         this.table = table;
         this.pin = Objects.requireNonNull(table.pin());
         this.storage = table.storage();
         this.planner = planner;
         this.router = router;
         this.earlyLookup = earlyLookup;
-        this.repeats = new Repeats(table);
+        this.repeats = new Repeats(table, recovery);
     }
 
     ChangeBuilder newChange(TableState head, CommitOptions options) {

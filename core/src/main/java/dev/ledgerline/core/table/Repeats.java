@@ -1,5 +1,9 @@
 package dev.ledgerline.core.table;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.Optional;
+import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
@@ -25,10 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class Repeats {
     private final TableLog table;
     private final Storage storage;
+    private final Recovery recovery;
 
-    Repeats(TableLog table) {
+    Repeats(TableLog table, Recovery recovery) {
         this.table = table;
         this.storage = table.storage();
+        this.recovery = recovery;
     }
 
     /** The commit that had the client's key, if there is one. */
@@ -36,7 +42,7 @@ final class Repeats {
     Receipt find(TableState head, CommitOptions options) {
         return options.idempotencyKey() == null
                 ? null
-                : new KeySearch(storage, CommitRequest.keyOf(options, storage.platform())).findIn(head.layout());
+                : mending(head, state -> new KeySearch(storage, CommitRequest.keyOf(options, storage.platform())).findIn(state.layout()));
     }
 
     /** The columns that actions with this key are to be read by: those of the first copy's version, or the newest. */
@@ -75,12 +81,19 @@ final class Repeats {
     /** Null if that version is gone. */
     private @Nullable TableDefinition definitionAt(TableState head, long version) {
         try {
-            return version < head.oldestVersion() ? null : table.at(head, version, TableState::definition);
+            return version < head.oldestVersion() ? null : mending(head, state -> table.at(state, version, TableState::definition));
         } catch (LedgerlineException e) {
             if (e.code() != ErrorCode.VERSION_EXPIRED) {
                 throw e;
             }
             return null;
         }
+    }
+
+    /** Runs {@code read} on {@code head}, and again on the newest state if it meets damage that can be avoided. */
+    private <T> @Nullable T mending(TableState head, Function<TableState, @Nullable T> read) {
+        AtomicBoolean first = new AtomicBoolean(true);
+        return recovery.around(() -> Optional.ofNullable(read.apply(first.getAndSet(false) ? head : table.current())))
+                .orElse(null);
     }
 }
