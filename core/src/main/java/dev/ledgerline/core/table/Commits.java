@@ -1,12 +1,12 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.CommitRequest;

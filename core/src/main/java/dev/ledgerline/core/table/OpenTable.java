@@ -108,7 +108,7 @@ final class OpenTable {
     }
 
     Commits commits(TableLog pinned) {
-        return new Commits(pinned, planner, earlyLookup, router);
+        return new Commits(pinned, planner, earlyLookup, router, recovery);
     }
 
     Merges merges(TableLog pinned) {

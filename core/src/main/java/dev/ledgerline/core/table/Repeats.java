@@ -1,9 +1,5 @@
 package dev.ledgerline.core.table;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
-import java.util.Optional;
-import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
@@ -11,6 +7,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionDigest;
 import dev.ledgerline.core.action.RowSteps;
+import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.log.Receipt;
@@ -20,6 +17,9 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,8 @@ final class Repeats {
     Receipt find(TableState head, CommitOptions options) {
         return options.idempotencyKey() == null
                 ? null
-                : mending(head, state -> new KeySearch(storage, CommitRequest.keyOf(options, storage.platform())).findIn(state.layout()));
+                : mending(head, state -> new KeySearch(storage, CommitRequest.keyOf(options, storage.platform()))
+                        .findIn(state.layout()));
     }
 
     /** The columns that actions with this key are to be read by: those of the first copy's version, or the newest. */
@@ -81,7 +82,9 @@ final class Repeats {
     /** Null if that version is gone. */
     private @Nullable TableDefinition definitionAt(TableState head, long version) {
         try {
-            return version < head.oldestVersion() ? null : mending(head, state -> table.at(state, version, TableState::definition));
+            return version < head.oldestVersion()
+                    ? null
+                    : mending(head, state -> table.at(state, version, TableState::definition));
         } catch (LedgerlineException e) {
             if (e.code() != ErrorCode.VERSION_EXPIRED) {
                 throw e;

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,22 +16,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** {@code -Dseeds=1-10000} runs other seeds. One seed alone also prints its trace. */
 class SimulationTest {
     private static final String SEEDS = System.getProperty("seeds", "1-100");
+    private static final int SEEDS_AT_ONCE = Math.max(1, Runtime.getRuntime().availableProcessors() / 6);
 
     @Test
     void everyPromiseHoldsAfterEveryStepAndWorkResumesWhenFaultsStop() {
         String[] bounds = SEEDS.split("-", -1);
         Map<String, Long> counts = new TreeMap<>();
-        for (long seed = Long.parseLong(bounds[0]); seed <= Long.parseLong(bounds[bounds.length - 1]); seed++) {
-            Simulation.Outcome outcome = Simulation.run(seed);
-            if (bounds.length == 1) {
-                outcome.trace().lines().forEach(System.out::println);
-            }
-            if (outcome.failure() != null) {
-                throw new AssertionError(
-                        "Seed " + seed + " failed. Run it again with -Dseeds=" + seed + ". " + outcome.scenario(),
-                        outcome.failure());
-            }
-            outcome.counts().forEach((event, count) -> counts.merge(event, count, Long::sum));
+        ExecutorService threads = Executors.newFixedThreadPool(SEEDS_AT_ONCE);
+        try {
+            LongStream.rangeClosed(Long.parseLong(bounds[0]), Long.parseLong(bounds[bounds.length - 1]))
+                    .mapToObj(seed -> CompletableFuture.supplyAsync(() -> countsOf(seed, bounds.length == 1), threads))
+                    .toList()
+                    .forEach(run -> run.join().forEach((event, count) -> counts.merge(event, count, Long::sum)));
+        } finally {
+            threads.shutdownNow();
         }
         System.out.println("Seeds " + SEEDS + ": " + counts);
         if (System.getProperty("seeds") == null) {
@@ -43,6 +45,19 @@ class SimulationTest {
             assertThat(Generations.Kind.values())
                     .allSatisfy(kind -> assertThat(counts).containsKey("late " + kind + " after a drop"));
         }
+    }
+
+    private static Map<String, Long> countsOf(long seed, boolean printsTrace) {
+        Simulation.Outcome outcome = Simulation.run(seed);
+        if (printsTrace) {
+            outcome.trace().lines().forEach(System.out::println);
+        }
+        if (outcome.failure() != null) {
+            throw new AssertionError(
+                    "Seed " + seed + " failed. Run it again with -Dseeds=" + seed + ". " + outcome.scenario(),
+                    outcome.failure());
+        }
+        return outcome.counts();
     }
 
     @ParameterizedTest(name = "seed {0}")
