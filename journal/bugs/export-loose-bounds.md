@@ -1,6 +1,6 @@
 # Spark answered MIN and MAX on an export from loose bounds
 
-Fixed. Listed as formats/07. Breaks D8.
+Fixed for the export itself, and open after Delta has removed files from it. Listed as formats/07. Breaks D8.
 
 **Found by** the independent test of other formats.
 
@@ -15,3 +15,5 @@ but it needs bounds on every file, so one file in each part of the checkpoint ge
 
 **Cost.** That file is pruned less, and Spark reads the files for `MIN` and `MAX`. If Delta takes over and removes that
 file, Spark uses the remaining loose bounds again, in spite of their flag.
+
+`sparkDoesNotTakeLooseBoundsForValuesAfterItHasRemovedFiles` shows that, and is expected to fail.

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Table;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,10 @@ class MisleadingFilesTest {
     private static final TableDefinition TABLE = TableDefinition.of(
             List.of(Field.of("day", DataType.Primitive.DATE), Field.of("port", DataType.Primitive.STRING)),
             List.of("port"));
+
+    private static final String LOOSE =
+            "{'numRecords':1,'minValues':{'day':'2026-01-01'},'maxValues':{'day':'2026-12-31'},'nullCount':{'day':0}}"
+                    .replace('\'', '"');
 
     @AutoClose
     private Workspace workspace;
@@ -73,15 +80,34 @@ class MisleadingFilesTest {
 
     @Test
     void sparkDoesNotTakeLooseBoundsForValues() {
-        commit(
-                "port=a%3Db",
-                "DATE '2026-12-01' AS day",
-                "CORRECTED",
-                "{'numRecords':1,'minValues':{'day':'2026-01-01'},'maxValues':{'day':'2026-12-31'},'nullCount':{'day':0}}"
-                        .replace('\'', '"'));
+        commit("port=a%3Db", "DATE '2026-12-01' AS day", "CORRECTED", LOOSE);
 
         assertThat(Delta.rows(Delta.read(workspace.export()).selectExpr("min(day) AS a", "max(day) AS b")))
                 .containsExactly("{\"a\":\"2026-12-01\",\"b\":\"2026-12-01\"}");
+    }
+
+    @Test
+    @KnownBug("export-loose-bounds")
+    void sparkDoesNotTakeLooseBoundsForValuesAfterItHasRemovedFiles() throws IOException {
+        commit("port=a%3Db", "DATE '2026-12-01' AS day", "CORRECTED", null);
+        String first = workspace.files().firstKey();
+        Path last =
+                Files.createDirectory(workspace.tableFolder().resolve("port=z")).resolve("last.parquet");
+        long size = Files.size(Files.copy(workspace.tableFolder().resolve(first), last));
+        workspace.withLedger(ledger -> {
+            Table table = ledger.table(Workspace.TABLE);
+            try (ChangeBuilder change = table.newChange()) {
+                change.add(first, size, 0, Map.of("port", "a=b"), LOOSE, true);
+                change.add("port=z/last.parquet", size, 0, Map.of("port", "z"), LOOSE, true);
+                return table.commit(change.finish(), CommitOptions.NONE);
+            }
+        });
+        Path exported = workspace.export(At.newest(), workspace.tableFolder());
+
+        Delta.sql(exported, "DELETE FROM $T WHERE port = 'z'");
+
+        assertThat(Delta.rows(Delta.read(exported).selectExpr("min(day) AS a")))
+                .containsExactly("{\"a\":\"2026-12-01\"}");
     }
 
     @Test

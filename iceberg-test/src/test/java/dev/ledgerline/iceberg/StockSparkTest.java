@@ -590,9 +590,9 @@ class StockSparkTest {
         commitDirectly("claimed", "b a");
         List<Long> values = new ArrayList<>();
 
-        catchThrowable(() -> values.addAll(fromFlink(DECLARED, "claimed", "b", Map.of())));
+        Throwable failure = catchThrowable(() -> values.addAll(fromFlink(DECLARED, "claimed", "b", Map.of())));
 
-        assertThat(values).doesNotContain(20L);
+        assertThat(values).as("The failure was %s", failure).doesNotContain(20L);
     }
 
     @Test
