@@ -196,6 +196,16 @@ class PyIcebergTest(unittest.TestCase):
 
         self.assertEqual(table.load().scan().to_arrow()["boxes"].to_pylist(), [None, [{"w": 3}]])
 
+    @unittest.expectedFailure  # journal/bugs/pyiceberg-unbounded-int96.md
+    def test_ordinary_int96_values_in_a_list_are_served(self) -> None:
+        table = Fixture({"times": {"type": "array", "elementType": "timestamp"}}, [])
+        times = [datetime(2026, 12, 1, tzinfo=UTC)]
+        file = table.folder / "int96.parquet"
+        pq.write_table(pa.table({"times": [times]}), file, use_deprecated_int96_timestamps=True)
+        table.commit(file, None, {})
+
+        self.assertEqual(table.load().scan().to_arrow().to_pylist(), [{"times": times}])
+
     def test_structs_and_columns_in_another_order_are_read_by_name(self) -> None:
         box = {"type": "struct", "fields": [{"name": "w", "type": "long"}]}
         table = Fixture({"id": "long", "kg": "long", "box": box}, [])
