@@ -2,7 +2,9 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
@@ -92,6 +94,23 @@ class LostObjectsTest {
                 assertThatThrownBy(() -> table.commit(change, CommitOptions.NONE))
                         .isInstanceOf(LedgerlineException.class);
             }
+        }
+    }
+
+    @Test
+    @KnownBug("late-slot-in-a-removed-folder")
+    void aPausedSequencerDoesNoHarmToTheTableThatFollowsARemovedFolder() {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node paused = cluster.start();
+            paused.append(10);
+            paused.pauseAt(Kind.CREATE.of("log/"), () -> {
+                cluster.start().table().drop();
+                cluster.store.objects().delete(cluster.objects(""));
+                cluster.start().ledger.create(TableFixture.NAME, TableFixture.DEFINITION);
+            });
+            Throwable unused = catchThrowable(() -> paused.send(Edit.add("late", 1), CommitOptions.NONE));
+
+            assertThatCode(() -> cluster.start().version()).doesNotThrowAnyException();
         }
     }
 
