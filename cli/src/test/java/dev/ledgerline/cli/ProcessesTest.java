@@ -1,5 +1,9 @@
 package dev.ledgerline.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Stream;
+import java.net.Socket;
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -153,6 +157,25 @@ class ProcessesTest {
                 .contains("not trusted");
         assertThat(product.output("create", "t", "--schema", "id long", "--coordinator", url))
                 .contains("Created t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Host: a\r\nHost: FORGED", "Host: FORGED[:x", "Host: a:FORGED"})
+    void malformedRequestsCannotFillTheLog(String headers) throws IOException {
+        URI url = URI.create(product.coordinator(product.store()).url());
+        for (int i = 0; i < 50; i++) {
+            try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+                socket.getOutputStream().write(("GET /health HTTP/1.1\r\n" + headers + "\r\n\r\n").getBytes(UTF_8));
+                assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 400");
+            }
+        }
+
+        try (Stream<Path> files = Files.list(folder)) {
+            Path log = files.filter(file -> file.getFileName().toString().startsWith("log-"))
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(Files.readAllLines(log)).hasSizeLessThan(20);
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.ledgerline.server;
 
+import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
@@ -94,7 +95,10 @@ public final class Coordinator implements AutoCloseable {
         maintenance = own(Maintenance.start(ledger));
 
         Ticker ticker = own(new Ticker());
-        ticker.every(Duration.ofMillis(250), listener::enforceDeadlines);
+        ticker.every(Duration.ofMillis(250), () -> {
+            listener.enforceDeadlines();
+            admission.uploads().cutOffStalled(resources.memory().isStarved(MemoryBudget.Use.COMMIT) ? 1 : 0);
+        });
         ticker.every(Duration.ofMillis(50), watch::poll);
         ticker.every(Monitor.SAMPLE_PERIOD, monitor::sample);
         ticker.every(Duration.ofSeconds(1), () -> rates.sample(ledger.status()));

@@ -24,7 +24,7 @@ final class Ticker implements AutoCloseable {
     private static void run(Runnable chore) {
         try {
             chore.run();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             LOG.error("A periodic job failed, and will run again: {}", e.toString());
         }
     }

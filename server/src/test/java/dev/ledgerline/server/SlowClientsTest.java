@@ -98,6 +98,18 @@ class SlowClientsTest {
     }
 
     @Test
+    void uploadersThatStallDoNotKeepTheMemoryForSortingFromAnotherTable() {
+        String table = served.create("sorting");
+        double places = served.metric("ledgerline_lane_places{lane=\"uploads\"}");
+        for (int i = 0; i < places; i++) {
+            stall("POST " + table + "/commits", "Content-Length: " + (1 << 30)).send(adds(0, 10_000));
+        }
+        Served.await("every place is taken", () -> running("uploads") == places);
+
+        assertThat(served.commit(served.create("beside_sorts"), adds(0, 20_000))).isEqualTo(1);
+    }
+
+    @Test
     void aBurstOfBodiesBeyondTheBudgetWaitsAndIsServed() {
         String table = served.create("burst");
         String body = "\uFEFF" + adds(0, 2_500);

@@ -17,6 +17,7 @@ public record CpuSet(List<Integer> cores) {
 
     private static final int CORES_PER_COORDINATOR = 4;
     private static final int FEWEST_FOR_THE_LOAD = 2;
+    private static final int PIN_ATTEMPTS = 20;
 
     /** Reads a user's list, such as {@code 0-3,8}. */
     public static CpuSet parse(String list) {
@@ -66,13 +67,27 @@ public record CpuSet(List<Integer> cores) {
     /** Moves all threads of this process, and those that it starts later, to these cores. */
     public void pinThisProcess() {
         if (!cores.isEmpty()) {
-            Programs.run(List.of(
+            pinThreads(() -> Programs.run(List.of(
                     "taskset",
                     "-a",
                     "-p",
                     "-c",
                     list(),
-                    Long.toString(ProcessHandle.current().pid())));
+                    Long.toString(ProcessHandle.current().pid()))));
+        }
+    }
+
+    /** {@code taskset} stops at a thread that has ended since it listed them. */
+    static void pinThreads(Runnable taskset) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                taskset.run();
+                return;
+            } catch (IllegalStateException failed) {
+                if (attempt == PIN_ATTEMPTS) {
+                    throw failed;
+                }
+            }
         }
     }
 

@@ -30,21 +30,29 @@ public interface Peers {
     /**
      * Has the peer run {@link Ledger#receive}. Finishing waits for as long as it shows signs of life.
      *
-     * @throws PeerUnreachableException if it refuses the connection or falls silent
+     * @throws PeerUnreachableException if it refuses the connection, falls silent or has lost the call
      * @throws PeerRefusalException if it does not accept this process's token, or does not understand the message
      */
     Pending<byte[]> call(String address, String table, byte[] request);
+
+    /** Like {@link #call}, but does not wait, and the request may be lost. */
+    default void tell(String address, String table, byte[] request) {}
 
     /** Has the peer run {@link Ledger#slotsAfter}. Returns no bytes if it fails to, or takes longer than allowed. */
     default byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
         return new byte[0];
     }
 
-    /** Whether the peer answers, and says that it {@link Ledger#canSequence}. */
+    /** Whether the peer answers, and says that it {@link Ledger#canRead}. */
     boolean isAlive(String address);
 
-    /** The same for a new question, which waits only a moment: a last chance for a peer that has been silent. */
-    default boolean answersPromptly(String address) {
+    /** Whether it is alive, and does not name the table among its {@link Ledger#stuckTables}. */
+    default boolean canSequence(String address, String table) {
         return isAlive(address);
+    }
+
+    /** The same for a new question, which waits only a moment: a last chance for a peer that has been silent. */
+    default boolean answersPromptly(String address, String table) {
+        return canSequence(address, table);
     }
 }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.cluster;
 
+import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
@@ -86,7 +87,7 @@ public final class Recovery {
 
     /** Returns false if the table cannot do without the object. */
     public boolean avoid(RunId id, CorruptException damage) {
-        rebuilding.lock();
+        LockWaits.await(rebuilding, "finding a way around damage");
         try {
             TableState state = table.head().current();
             if (new ClaimCopies(table.storage()).mend(damage, state)) {

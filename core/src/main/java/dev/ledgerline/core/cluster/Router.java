@@ -45,15 +45,17 @@ public final class Router {
     private final StoreProof proof;
     private final CurrentLeader currentLeader;
     private final Recovery recovery;
+    private final Muteness muteness;
     private final SequencerHealth health = new SequencerHealth();
 
     /**
      * A request for the sequencer of one term, which the next fence makes void.
      *
      * @param request null only asks whether the receiver is that sequencer
+     * @param complainer the address of a sender that does not hear the receiver
      */
     private record Forwarded(
-            long term, Long proof, @Nullable Request request) {
+            long term, Long proof, @Nullable Request request, @Nullable String complainer) {
         private Forwarded {
             Objects.requireNonNull(proof, "it is from a release that does not prove its store");
         }
@@ -67,6 +69,7 @@ public final class Router {
         this.proof = proof;
         this.currentLeader = currentLeader;
         this.recovery = recovery;
+        this.muteness = new Muteness(table, peers);
     }
 
     public long send(Request request) {
@@ -109,12 +112,16 @@ public final class Router {
     }
 
     private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request) {
-        byte[] sealed =
-                Envelope.MESSAGE.seal(new Forwarded(sequencer.term(), proof.present(sequencer.term()), request));
+        byte[] sealed = seal(sequencer, request, null);
         Pending<Reply> reply = Pending.begin(() -> peers.call(sequencer.address(), table.name(), sealed))
                 .map(message -> replyOf(sequencer.address(), message));
         // A refusal may lead to a takeover, which needs a thread.
         return reply.smoothOnlyIf(arrived -> arrived.error() == null);
+    }
+
+    private byte[] seal(Entry.Fence sequencer, @Nullable Request request, @Nullable String complainer) {
+        return Envelope.MESSAGE.seal(
+                new Forwarded(sequencer.term(), proof.present(sequencer.term()), request, complainer));
     }
 
     private static Reply replyOf(String address, byte[] message) {
@@ -144,6 +151,10 @@ public final class Router {
         Leader leader = currentLeader.current();
         if (leader == null || leader.term() != forwarded.term()) {
             return Pending.done(Reply.DISOWNED);
+        }
+        Entry.Fence own = head.peek().sequencer();
+        if (forwarded.complainer() != null && own != null && own.term() == forwarded.term()) {
+            muteness.consider(own, forwarded.complainer());
         }
         Request request = forwarded.request();
         return request == null
@@ -203,6 +214,9 @@ public final class Router {
     /** For a write that has waited since {@code sinceNanos}. Returns whether {@code silent} is out of the way. */
     private boolean depose(Entry.Fence silent, long sinceNanos) {
         health.missed(silent);
+        if (head.peek().isSequencedBy(silent.term()) && muteness.isTimeToComplain()) {
+            peers.tell(silent.address(), table.name(), seal(silent, null, peers.self()));
+        }
         if (deposeIfQuiet(silent, sinceNanos)) {
             return true;
         }
@@ -216,7 +230,7 @@ public final class Router {
             }
             takeOver(state);
         }
-        return !head.look().isSequencedBy(silent.term());
+        return health.isOf(silent) ? muteness.awaitEnd(silent) : !head.look().isSequencedBy(silent.term());
     }
 
     /** Whether nobody has ever reached it, though there was time to, while this process reaches those it knew before. */
@@ -231,7 +245,7 @@ public final class Router {
     }
 
     private boolean isBack(Entry.Fence silent) {
-        boolean answers = peers.answersPromptly(silent.address());
+        boolean answers = peers.answersPromptly(silent.address(), table.name());
         if (answers) {
             health.heard(silent);
         }
@@ -240,8 +254,8 @@ public final class Router {
 
     /** Another write is probably deposing it this moment, so the long wait for a ping comes last. */
     private boolean isAliveAfterAll(Entry.Fence silent) {
-        return peers.answersPromptly(silent.address())
-                || (head.look().isSequencedBy(silent.term()) && peers.isAlive(silent.address()));
+        return peers.answersPromptly(silent.address(), table.name())
+                || (head.look().isSequencedBy(silent.term()) && peers.canSequence(silent.address(), table.name()));
     }
 
     /** A process that reaches nobody must assume that the fault is its own. */

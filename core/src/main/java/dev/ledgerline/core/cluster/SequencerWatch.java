@@ -20,6 +20,7 @@ public final class SequencerWatch {
     /** One that was never reached may be working behind a partition, and would only take the table back. */
     private static final Duration STRANGERS_GRACE = Duration.ofMinutes(5);
 
+    private final String name;
     private final Storage storage;
     private final Head head;
     private final Platform platform;
@@ -34,6 +35,7 @@ public final class SequencerWatch {
     private long lookedNanos;
 
     public SequencerWatch(TableLog table, Router router, Peers peers) {
+        this.name = table.name();
         this.storage = table.storage();
         this.head = table.head();
         this.platform = table.storage().platform();
@@ -57,7 +59,7 @@ public final class SequencerWatch {
             watchedSinceNanos = platform.nanoTime();
         }
         long askedNanos = platform.nanoTime();
-        if (!sequencer.address().isEmpty() && peers.isAlive(sequencer.address())) {
+        if (!sequencer.address().isEmpty() && peers.canSequence(sequencer.address(), name)) {
             router.health().heard(sequencer);
             if (!sequencer.equals(witnessed)) {
                 Witnesses.join(storage, sequencer, peers.self());

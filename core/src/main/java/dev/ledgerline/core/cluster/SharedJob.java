@@ -1,5 +1,7 @@
 package dev.ledgerline.core.cluster;
 
+import java.time.Duration;
+import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.runtime.Platform;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * again, and each repeat would otherwise cost another pass. A failure is not shared. Thread-safe.
  */
 public final class SharedJob<T> {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
     private record Outcome<T>(long pass, T value) {}
 
     private final Lock turn;
@@ -24,10 +28,10 @@ public final class SharedJob<T> {
         this.job = job;
     }
 
-    /** The result of a pass that began during this call. */
+    /** The result of a pass that began during this call, or {@code busy} if an earlier one goes on for too long. */
     public T run() {
         long begunBefore = passesBegun.get();
-        turn.lock();
+        LockWaits.await(turn, "at an earlier request of this kind", PATIENCE);
         try {
             if (last == null || last.pass() <= begunBefore) {
                 last = new Outcome<>(passesBegun.incrementAndGet(), job.get());

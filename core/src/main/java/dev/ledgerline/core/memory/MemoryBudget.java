@@ -35,6 +35,7 @@ public final class MemoryBudget {
     private static final long SMALL_BYTES = 512 << 10;
     private static final int MOST_WAITERS = 512;
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
+    private static final Duration STARVED_FOR = Duration.ofMillis(200);
     private static final long FIRST_PAUSE_NANOS = 250_000;
     private static final long LONGEST_PAUSE_NANOS = 16_000_000;
 
@@ -73,6 +74,17 @@ public final class MemoryBudget {
 
     public synchronized long usedBytes(Use use) {
         return account(use).usedBytes;
+    }
+
+    /** Notes that work has long been waiting for memory of this use. It counts for a moment, so the waiter repeats it. */
+    public synchronized void noteStarved(Use use) {
+        account(use).starvedNanos = platform.nanoTime();
+    }
+
+    /** Whether holders that wait for their clients should give way. */
+    public synchronized boolean isStarved(Use use) {
+        Long noted = account(use).starvedNanos;
+        return noted != null && platform.nanoTime() - noted < STARVED_FOR.toNanos();
     }
 
     /** Describes what is held now, for diagnosis and leak checks. */
@@ -175,5 +187,8 @@ public final class MemoryBudget {
 
     private static final class Account {
         long usedBytes;
+
+        @Nullable
+        Long starvedNanos;
     }
 }

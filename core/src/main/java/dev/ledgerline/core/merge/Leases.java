@@ -69,6 +69,10 @@ final class Leases {
         activeMillis = nowMillis;
     }
 
+    synchronized int missing() {
+        return missing.size();
+    }
+
     synchronized long idleMillis(long nowMillis) {
         return nowMillis - activeMillis;
     }

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.merge;
 
+import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
@@ -53,6 +55,8 @@ public final class MergeTracker {
     private final Planner planner;
     private final Committer committer;
     private final long startNanos;
+    private final long startSlot;
+    private final List<RunId> inherited;
     private final Map<RunId, Watch> watches = new ConcurrentHashMap<>();
 
     public MergeTracker(TableLog table, Planner planner, Committer committer) {
@@ -60,6 +64,9 @@ public final class MergeTracker {
         this.planner = planner;
         this.committer = committer;
         this.startNanos = table.storage().platform().nanoTime();
+        TableState start = table.head().peek();
+        this.startSlot = start.slot();
+        this.inherited = start.merges().stream().map(Entry.MergeOpened::id).toList();
     }
 
     /** The version that a merge became, or null. */
@@ -145,7 +152,7 @@ public final class MergeTracker {
     public boolean renew(RunId id, int task) {
         Optional<Entry.MergeOpened> open =
                 table.head().peek().merge(id).filter(merge -> task >= 0 && task < merge.tasks());
-        open.ifPresent(merge -> watch(merge).leases.renew(task, steadyMillis()));
+        open.ifPresent(merge -> watch(merge).renew(task));
         return open.isPresent();
     }
 
@@ -162,7 +169,7 @@ public final class MergeTracker {
         for (Entry.MergeOpened merge : leads ? state.merges() : List.<Entry.MergeOpened>of()) {
             Watch watch = watch(merge);
             watch.listResults();
-            if (watch.leases.idleMillis(steadyMillis()) > MAX_IDLE.toMillis()) {
+            if (watch.isIdle()) {
                 LOG.info("Abandoning merge {} of {}, which has been idle for {}", merge.id(), table.name(), MAX_IDLE);
                 abandon(state.id(), merge.id());
             } else {
@@ -199,6 +206,7 @@ public final class MergeTracker {
         private final Entry.MergeOpened merge;
         private final MergeObjects objects;
         private final Leases leases;
+        private final IdleNotes notes;
         private final Lock checking = table.storage().platform().newLock();
 
         // Written under the lock. These are kept between their uses only while the table's are within their bound.
@@ -211,6 +219,22 @@ public final class MergeTracker {
             this.merge = merge;
             this.objects = new MergeObjects(table.storage(), merge.id());
             this.leases = new Leases(merge.tasks(), steadyMillis());
+            this.notes = new IdleNotes(table.storage().store(), merge.id(), startSlot, inherited.contains(merge.id()));
+        }
+
+        void renew(int task) {
+            leases.renew(task, steadyMillis());
+            notes.noteLease(leases.missing());
+        }
+
+        boolean isIdle() {
+            try {
+                return leases.idleMillis(steadyMillis()) > MAX_IDLE.toMillis()
+                        || notes.update(() -> leases.idleMillis(steadyMillis()), leases.missing()) > MAX_IDLE.toMillis();
+            } catch (StoreException e) {
+                LOG.debug("The idle time of merge {} was not noted: {}", merge.id(), e.detail());
+                return false;
+            }
         }
 
         void listResults() {
@@ -250,7 +274,7 @@ public final class MergeTracker {
         }
 
         long commit() {
-            checking.lock();
+            LockWaits.await(checking, "checking or committing this merge");
             return whileChecking(() -> {
                 TableState state = table.current();
                 if (state.merge(merge.id()).isEmpty()) {

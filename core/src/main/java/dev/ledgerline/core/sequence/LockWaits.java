@@ -13,8 +13,13 @@ public final class LockWaits {
 
     /** Takes the lock, or answers {@code busy} if the turn does not come. */
     public static void await(Lock lock, String activity) {
-        if (!tryAwait(lock)) {
-            throw tooLong(activity);
+        await(lock, activity, PATIENCE);
+    }
+
+    /** The same, for a turn that rightly takes longer. */
+    public static void await(Lock lock, String activity, Duration patience) {
+        if (!tryAwait(lock, patience)) {
+            throw tooLong(activity, patience);
         }
     }
 
@@ -26,13 +31,17 @@ public final class LockWaits {
     }
 
     static LedgerlineException tooLong(String activity) {
-        return LedgerlineException.busy("The coordinator has been " + activity + " for " + PATIENCE.toSeconds()
+        return tooLong(activity, PATIENCE);
+    }
+
+    private static LedgerlineException tooLong(String activity, Duration patience) {
+        return LedgerlineException.busy("The coordinator has been " + activity + " for " + patience.toSeconds()
                 + " s; the store may be slow. Try again.");
     }
 
-    private static boolean tryAwait(Lock lock) {
+    private static boolean tryAwait(Lock lock, Duration patience) {
         try {
-            return lock.tryLock(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+            return lock.tryLock(patience.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return false;

@@ -36,6 +36,7 @@ public final class Takeover {
     private final Leadership leadership;
     private final Platform platform;
     private final Lock turn;
+    private volatile long abstainUntilNanos;
 
     // Only the thread that renews uses these.
     private Entry.@Nullable Fence unmarked;
@@ -49,12 +50,17 @@ public final class Takeover {
         this.leadership = leadership;
         this.platform = storage.platform();
         this.turn = platform.newLock();
+        this.abstainUntilNanos = platform.nanoTime();
     }
 
     /** Tries to become the sequencer, unless that has changed since {@code seen}. */
     public void attempt(TableState seen, String address) {
         if (leadership.isResigning()) {
             throw LedgerlineException.busy("This coordinator is shutting down. Nothing was written. Try another.");
+        }
+        if (platform.nanoTime() - abstainUntilNanos < 0) {
+            throw LedgerlineException.busy(
+                    "The other coordinators do not hear this one. Nothing was written. Try another.");
         }
         // Every write that was waiting comes here at once, and only the first need ask the store.
         if (!isSettled(seen)) {
@@ -92,6 +98,16 @@ public final class Takeover {
     /** Tells the other coordinators not to wait for this one, which never takes over again. */
     public void resign() {
         leadership.resign();
+        endTerm();
+    }
+
+    /** Ends this process's term, and leaves the table to the others for {@code pause}. */
+    public void standDown(Duration pause) {
+        abstainUntilNanos = platform.nanoTime() + pause.toNanos();
+        inTurn(this::endTerm);
+    }
+
+    private void endTerm() {
         TableState state = head.peek();
         Sequencer sequencer = leadership.sequencer();
         if (sequencer != null && state.isSequencedBy(sequencer.term())) {

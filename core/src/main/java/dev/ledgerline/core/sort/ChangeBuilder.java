@@ -48,6 +48,7 @@ public final class ChangeBuilder implements AutoCloseable {
     /** Takes the next bytes of JSON Lines, cut anywhere. The caller may reuse the array afterwards. */
     public void feed(byte[] text, int offset, int length) {
         begin();
+        sorter.wake();
         lines.feed(text, offset, offset + length);
         sorter.rest();
         usable = true;

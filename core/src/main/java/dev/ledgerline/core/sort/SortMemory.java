@@ -24,6 +24,7 @@ final class SortMemory implements AutoCloseable {
     private static final long LARGEST_BYTES = 256L << 20;
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
     private static final Duration PAUSE = Duration.ofMillis(5);
+    private static final Duration LONG_PAUSE = Duration.ofSeconds(1);
 
     private final MemoryBudget budget;
     private final Platform platform;
@@ -32,11 +33,14 @@ final class SortMemory implements AutoCloseable {
     private @Nullable Reservation reservation;
     private long heldBytes;
     private boolean spilled;
+    private long workedNanos;
+    private boolean wasIdle;
 
     /** Takes {@code baseBytes}, which even a few rows need, into account: in a wide table they are megabytes. */
     SortMemory(MemoryBudget budget, Platform platform, long baseBytes) {
         this.budget = budget;
         this.platform = platform;
+        this.workedNanos = platform.nanoTime();
         this.shareBytes = budget.shareBytes(Use.COMMIT);
         this.baseBytes = Math.min(baseBytes, shareBytes / 4);
     }
@@ -64,9 +68,13 @@ final class SortMemory implements AutoCloseable {
                     + " of memory, but a commit can have " + Sizes.describe(limit)
                     + ". Nothing was written. Shorten the lines or raise --memory.");
         }
-        long deadline = platform.nanoTime() + LONGEST_WAIT.toNanos();
+        long startNanos = platform.nanoTime();
         while (!tryRequire(bytes)) {
-            if (platform.nanoTime() - deadline >= 0) {
+            long waitedNanos = platform.nanoTime() - startNanos;
+            if (waitedNanos >= LONG_PAUSE.toNanos()) {
+                budget.noteStarved(Use.COMMIT);
+            }
+            if (waitedNanos >= LONGEST_WAIT.toNanos()) {
                 throw LedgerlineException.busy(
                         "Other commits hold the memory for sorting. Nothing was written. Try again, or raise --memory.");
             }
@@ -101,6 +109,17 @@ final class SortMemory implements AutoCloseable {
     /** Gives back all but the working set, so that sorts which are waiting get their turn. */
     void keep(long stillNeededBytes) {
         tryResize(Math.min(heldBytes, Math.max(stillNeededBytes, workingSetBytes())), 0);
+    }
+
+    /** More text has come. */
+    void noteText() {
+        wasIdle = platform.nanoTime() - workedNanos >= LONG_PAUSE.toNanos();
+    }
+
+    /** After a piece of text: whether that was long in coming, while another sort has long been waiting for memory. */
+    boolean shouldGiveWay() {
+        workedNanos = platform.nanoTime();
+        return wasIdle && hasWorkingSet() && budget.isStarved(Use.COMMIT);
     }
 
     void noteSpill() {

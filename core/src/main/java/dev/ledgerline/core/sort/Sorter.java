@@ -90,9 +90,17 @@ final class Sorter implements AutoCloseable {
         }
     }
 
-    /** Gives back what long lines needed, since the next text may be long in coming. */
+    void wake() {
+        memory.noteText();
+    }
+
+    /** Gives back what long lines needed, since the next text may be long in coming. A slow upload gives back all that others need. */
     void rest() {
-        if (lanes.stream().anyMatch(SliceParser::hadLongLine)) {
+        if (memory.shouldGiveWay()) {
+            spill();
+            lanes.forEach(SliceParser::reset);
+            memory.close();
+        } else if (lanes.stream().anyMatch(SliceParser::hadLongLine)) {
             lanes.forEach(SliceParser::reset);
             memory.keep(adds.bytes() + removes.bytes());
         }

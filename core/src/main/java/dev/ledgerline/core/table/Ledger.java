@@ -1,5 +1,8 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.runtime.IoClass;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Objects;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
@@ -44,7 +47,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Ledger implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
-    private static final Duration STORE_SILENCE = Duration.ofSeconds(1);
+    private static final Duration RESIGN_WITHIN = Duration.ofSeconds(5);
     private static final Duration RESTORE_BALLAST_EVERY = Duration.ofMinutes(1);
 
     /** Up to ten times as long if there are many tables. */
@@ -55,6 +58,8 @@ public final class Ledger implements AutoCloseable {
     private final Planner planner;
     private final OpenTables tables;
     private final TableFinder finder;
+    private final StoreContact contact;
+    private final AtomicReference<@Nullable Long> resignedNanos = new AtomicReference<>();
     private final AtomicInteger leaseTurn = new AtomicInteger();
     private volatile long nextBallastNanos;
 
@@ -66,6 +71,7 @@ public final class Ledger implements AutoCloseable {
         this.tables = new OpenTables(
                 resources, name -> new OpenTable(root, name, resources, planner, peers, process, this::maxTailBytes));
         this.finder = new TableFinder(root, resources, tables);
+        this.contact = new StoreContact(root, resources.platform(), tables);
         this.nextBallastNanos = resources.platform().nanoTime();
     }
 
@@ -169,16 +175,14 @@ public final class Ledger implements AutoCloseable {
                 .toList();
     }
 
-    /** False while the store does not answer this process, so that clients should ask another. Reads nothing. */
+    /** False while the store does not answer this process at all, so that clients should ask another. Reads nothing. */
     public boolean canRead() {
-        return tables.all().stream().noneMatch(table -> table.log().log().hasBeenSilentFor(STORE_SILENCE));
+        return !contact.isLost();
     }
 
-    /** False while the store does not take this process's writes, so that a peer should take over. Reads nothing. */
-    public boolean canSequence() {
-        return canRead()
-                && tables.all().stream()
-                        .noneMatch(table -> table.log().leadership().hasBeenStuckFor(STORE_SILENCE));
+    /** The tables for which the store fails this process, so that a peer should take them over. Reads nothing. */
+    public List<String> stuckTables() {
+        return contact.stuckTables();
     }
 
     /** Writes the oldest checkpoints that are due in each table. Returns whether there was any to write. */
@@ -203,20 +207,33 @@ public final class Ledger implements AutoCloseable {
 
     /** One round of the light background work: following the logs, tending merges and sequencers, and cleanup. */
     public void tidy() {
+        checkContact();
         follow();
         watch();
         tend();
         clean();
     }
 
-    /** Hands each table over, so that the next write elsewhere need not wait. Reads go on working. */
+    /**
+     * Hands the tables over, so that the next write elsewhere need not wait. Reads go on working. Those whose turn has not
+     * come within a few seconds of the first call are left to be taken over.
+     */
     public void resign() {
-        for (OpenTable table : tables.all()) {
-            try {
-                table.log().takeover().resign();
-            } catch (LedgerlineException e) {
-                LOG.info("{} was not handed over: {}", table.name(), e.detail());
+        resignedNanos.compareAndSet(null, platform().nanoTime());
+        long deadlineNanos = Objects.requireNonNull(resignedNanos.get()) + RESIGN_WITHIN.toNanos();
+        List<OpenTable> open = List.copyOf(tables.all());
+        IoClass.LOG.run(() -> resources.cores().forEachBlocking(open.size(), i -> {
+            if (platform().nanoTime() - deadlineNanos < 0) {
+                resign(open.get(i));
             }
+        }));
+    }
+
+    private static void resign(OpenTable table) {
+        try {
+            table.log().takeover().resign();
+        } catch (LedgerlineException e) {
+            LOG.info("{} was not handed over: {}", table.name(), e.detail());
         }
     }
 
@@ -238,10 +255,15 @@ public final class Ledger implements AutoCloseable {
     /** Follows one table's log, which may be the first reading of it. */
     void follow(OpenTable table) {
         boolean wasLoaded = tables.isLoaded(table.name());
+        contact.recheck(table.log().log());
         table.maintenance().follow();
         if (!wasLoaded) {
             tables.remeasure(table);
         }
+    }
+
+    void checkContact() {
+        contact.check();
     }
 
     int openCount() {

@@ -76,6 +76,10 @@ public final class Maintenance implements AutoCloseable {
             ledger.discover();
             return false;
         });
+        maintenance.loop("contact", Duration.ofMillis(100), () -> {
+            ledger.checkContact();
+            return false;
+        });
         maintenance.loop("ballast", Duration.ofMillis(500), () -> {
             IoClass.UPKEEP.run(ledger::restoreBallast);
             return false;
@@ -115,6 +119,9 @@ public final class Maintenance implements AutoCloseable {
         TableState state = log.head().peek();
         if (state.version() - versionBefore > MANY_COMMITS && !log.head().leads(state)) {
             return Duration.ZERO;
+        }
+        if (log.log().hasBeenSilentFor(Duration.ZERO)) {
+            return FOLLOW_EVERY;
         }
         long quietMillis = log.nowMillis() - state.timeMillis();
         // At random, so that the looks are spread out, and a store that falls silent is soon noticed.
@@ -163,6 +170,10 @@ public final class Maintenance implements AutoCloseable {
             return round.getAsBoolean();
         } catch (RuntimeException e) {
             LOG.warn("Background work failed: {}", e.getMessage());
+            return false;
+        } catch (Error e) {
+            // Such as a thread that could not be started. No other would take this one's place.
+            LOG.error("Background work failed, and will run again: {}", e.toString());
             return false;
         }
     }

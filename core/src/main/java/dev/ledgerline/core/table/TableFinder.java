@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
@@ -125,23 +126,20 @@ final class TableFinder {
         try {
             return summarize(name).id != null;
         } catch (LedgerlineException e) {
-            return unlessPassing(e, true);
+            if (e.code() == ErrorCode.BUSY) {
+                throw e;
+            }
+            return true;
         }
     }
 
+    /** One that fails now is left for the next look, so that it cannot keep the others closed. */
     private boolean canBeOpened(String name) {
         try {
-            return hasLog(name);
+            return IoClass.LOG.call(() -> hasLog(name));
         } catch (LedgerlineException e) {
-            return unlessPassing(e, false);
+            return false;
         }
-    }
-
-    private static boolean unlessPassing(LedgerlineException failure, boolean answer) {
-        if (failure.code() == ErrorCode.BUSY) {
-            throw failure;
-        }
-        return answer;
     }
 
     private Stream<String> closed(Stream<String> names) {

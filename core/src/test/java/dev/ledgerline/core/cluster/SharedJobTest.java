@@ -54,7 +54,7 @@ class SharedJobTest {
         FutureTask<String> call = new FutureTask<>(job::run);
         Thread caller = new Thread(call);
         caller.start();
-        while (caller.isAlive() && caller.getState() != Thread.State.WAITING) {
+        while (caller.isAlive() && !caller.getState().name().endsWith("WAITING")) {
             Platform.system().sleep(Duration.ofMillis(1));
         }
         return call;

@@ -111,8 +111,19 @@ final class Network {
                         coordinators.get(address),
                         PING,
                         Integer.MAX_VALUE,
-                        Ledger::canSequence,
+                        sequencing(table),
                         ledger -> ledger.receive(table, request).finish()));
+            }
+
+            @Override
+            public void tell(String address, String table, byte[] request) {
+                Coordinator to = coordinators.get(address);
+                if (isOpen(machine, to.machine)) {
+                    scheduler.spawn(to.machine.tasks, "complaint", () -> {
+                        scheduler.await(world.faults.latency(true), "complaint from " + machine.address);
+                        serve(to.ledger, ledger -> ledger.receive(table, request).finish());
+                    });
+                }
             }
 
             @Override
@@ -137,9 +148,19 @@ final class Network {
             @Override
             public boolean isAlive(String address) {
                 scheduler.await(world.faults.latency(false), "ping");
-                return answers(machine, coordinators.get(address), Ledger::canSequence);
+                return answers(machine, coordinators.get(address), Ledger::canRead);
+            }
+
+            @Override
+            public boolean canSequence(String address, String table) {
+                scheduler.await(world.faults.latency(false), "ping");
+                return answers(machine, coordinators.get(address), sequencing(table));
             }
         };
+    }
+
+    private static Predicate<Ledger> sequencing(String table) {
+        return ledger -> ledger.canRead() && !ledger.stuckTables().contains(table);
     }
 
     private <T> T call(

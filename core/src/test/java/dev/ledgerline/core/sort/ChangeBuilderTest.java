@@ -1,5 +1,9 @@
 package dev.ledgerline.core.sort;
 
+import java.time.Duration;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.table.ManualClock;
 import static dev.ledgerline.core.sort.RandomActions.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,6 +62,29 @@ class ChangeBuilderTest {
                         .isEqualTo(String.join("", actions.adds.values()) + String.join("", actions.removes.values()));
             }
             assertThat(fed.digest()).isEqualTo(streamed.digest());
+        }
+    }
+
+    @Test
+    void aSlowUploadGivesItsMemoryToASortThatWaitsAndStillEndsWhole() {
+        RandomActions actions = new RandomActions(9, 9000);
+        byte[] text = actions.shuffled();
+        ManualClock clock = new ManualClock(1);
+        TestResources resources = TestResources.create(SMALL_HEAP, 1 << 30, clock, Cores.inline());
+        MemoryBudget memory = resources.resources().memory();
+        try (Fixture fixture = new Fixture(resources)) {
+            Change change = fixture.build(builder -> {
+                builder.feed(text, 0, text.length / 3);
+                assertThat(memory.usedBytes(MemoryBudget.Use.COMMIT)).isPositive();
+                clock.advance(Duration.ofSeconds(2));
+                memory.noteStarved(MemoryBudget.Use.COMMIT);
+                builder.feed(text, text.length / 3, 1000);
+                assertThat(memory.usedBytes(MemoryBudget.Use.COMMIT)).isZero();
+                builder.feed(text, text.length / 3 + 1000, text.length - text.length / 3 - 1000);
+            });
+
+            assertThat(fixture.print(change))
+                    .isEqualTo(String.join("", actions.adds.values()) + String.join("", actions.removes.values()));
         }
     }
 

@@ -129,6 +129,7 @@ final class Cluster implements AutoCloseable {
         final Ledger ledger;
         Link link = Delivery::arrive;
         Link feedLink = Delivery::arrive;
+        Link complaintLink = lost -> new byte[0];
 
         /** Who answers this process at an address, whatever their own address and store. */
         final Map<String, Node> aliases = new HashMap<>();
@@ -225,6 +226,11 @@ final class Cluster implements AutoCloseable {
         }
 
         @Override
+        public void tell(String peer, String table, byte[] request) {
+            complaintLink.carry(() -> at(peer).receive(table, request).finish());
+        }
+
+        @Override
         public byte[] slotsAfter(String peer, String table, Feed.Question question, Duration patience) {
 
             return feedLink.carry(() -> at(peer).slotsAfter(table, question));
@@ -247,7 +253,7 @@ final class Cluster implements AutoCloseable {
         }
 
         @Override
-        public boolean answersPromptly(String peer) {
+        public boolean answersPromptly(String peer, String table) {
             if (isMendedJustInTime) {
                 link = Delivery::arrive;
             }

@@ -44,6 +44,50 @@ class LivenessTest {
     }
 
     @Test
+    void ofTwoCoordinatorsASequencerThatHearsButIsNotHeardGivesTheTableUp() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node mute = cluster.start("mute");
+            Cluster.Node second = cluster.start("second");
+            mute.append(1);
+            second.append(1);
+
+            second.link = delivery -> {
+                delivery.arrive();
+                return CUT.carry(delivery);
+            };
+            second.complaintLink = Cluster.Delivery::arrive;
+            second.hearsPings = false;
+            writeWhileWatched(cluster, second, mute);
+
+            assertThat(second.send(Edit.add("b", 1), CommitOptions.NONE)).isEqualTo(3);
+            assertThat(second.table().describe(At.newest()).sequencer()).isEqualTo("second");
+            assertThat(second.files(At.newest())).hasSize(3);
+        }
+    }
+
+    @Test
+    void aSequencerThatReachesWhoeverComplainsKeepsTheTable() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node first = cluster.start("first");
+            Cluster.Node second = cluster.start("second");
+            first.append(1);
+            second.append(1);
+
+            second.link = delivery -> {
+                delivery.arrive();
+                return CUT.carry(delivery);
+            };
+            second.complaintLink = Cluster.Delivery::arrive;
+            second.hearsPings = false;
+            first.isMendedJustInTime = true;
+            writeWhileWatched(cluster, second, first);
+
+            assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> second.send(Edit.add("b", 1), CommitOptions.NONE));
+            assertThat(second.table().describe(At.newest()).sequencer()).isEqualTo("first");
+        }
+    }
+
+    @Test
     void aCoordinatorThatReachesNobodyLeavesAWorkingSequencerAlone() {
         try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
             Cluster.Node first = cluster.start("first");

@@ -33,6 +33,7 @@ public final class Lane {
     private final String name;
     private final int places;
     private final boolean limitsKinds;
+    private final boolean takesGuest;
     private final int maxWaiting;
     private final Duration maxWait;
     private final Duration maxWaitInOverload;
@@ -58,6 +59,19 @@ public final class Lane {
             Duration maxWaitInOverload,
             boolean limitsKinds,
             LongSupplier nanoClock) {
+        this(name, places, maxWaiting, maxWait, maxWaitInOverload, limitsKinds, false, nanoClock);
+    }
+
+    Lane(
+            String name,
+            int places,
+            int maxWaiting,
+            Duration maxWait,
+            Duration maxWaitInOverload,
+            boolean limitsKinds,
+            boolean takesGuest,
+            LongSupplier nanoClock) {
+        this.takesGuest = takesGuest;
         this.name = name;
         this.places = places;
         this.limitsKinds = limitsKinds;
@@ -70,12 +84,17 @@ public final class Lane {
 
     /** A lane like this, in which one kind of request alone gets half of the places. */
     Lane limitingKinds() {
-        return new Lane(name, places, maxWaiting, maxWait, maxWaitInOverload, true, nanoClock);
+        return new Lane(name, places, maxWaiting, maxWait, maxWaitInOverload, true, takesGuest, nanoClock);
     }
 
     /** A lane like this, which refuses sooner while it is overloaded. */
     Lane sheddingAfter(Duration wait) {
-        return new Lane(name, places, maxWaiting, maxWait, wait, limitsKinds, nanoClock);
+        return new Lane(name, places, maxWaiting, maxWait, wait, limitsKinds, takesGuest, nanoClock);
+    }
+
+    /** A lane like this, for so few places that one table may need them all. While it has, another table gets one more. */
+    Lane takingGuest() {
+        return new Lane(name, places, maxWaiting, maxWait, maxWaitInOverload, limitsKinds, true, nanoClock);
     }
 
     public String name() {
@@ -157,7 +176,6 @@ public final class Lane {
         Duration limit;
         List<Waiter> overdue;
         List<Waiter> overdueReturns;
-        Set<Place> holders;
         int wanted;
         synchronized (this) {
             overload.review(now);
@@ -166,10 +184,19 @@ public final class Lane {
             noteLost(overdue.size());
             overdueReturns = returning.removeOverdue(waiter -> now - waiter.sinceNanos > maxWait.toNanos());
             wanted = waiting();
-            holders = wanted == 0 ? Set.of() : new HashSet<>(taken);
         }
         refuseAfter(limit, overdue);
         refuseAfter(maxWait, overdueReturns);
+        cutOffStalled(wanted);
+    }
+
+    /** Cuts off up to so many stalled clients, since others wait for what they hold. */
+    public void cutOffStalled(int count) {
+        Set<Place> holders;
+        synchronized (this) {
+            holders = count == 0 ? Set.of() : new HashSet<>(taken);
+        }
+        int wanted = count;
         for (Place stalled;
                 wanted > 0 && (stalled = SlowClientPolicy.worst(holders, place -> place.caller)) != null;
                 wanted--) {
@@ -201,8 +228,15 @@ public final class Lane {
 
     private boolean hasRoomFor(Caller caller) {
         int free = places - taken.size();
+        if (hasRoomForGuest()) {
+            return !takenByTable.containsKey(caller.table());
+        }
         return takenByTable.getOrDefault(caller.table(), 0) < HELD_PER_FREE_BY_TABLE * free
                 && (!limitsKinds || hasRoomFor(Kind.of(caller), free));
+    }
+
+    private boolean hasRoomForGuest() {
+        return takesGuest && taken.size() == places && takenByTable.size() == 1;
     }
 
     private boolean hasRoomFor(Kind kind, int free) {
@@ -232,7 +266,7 @@ public final class Lane {
             } else if (now - place.sinceNanos < QUICK_NANOS) {
                 provedQuickNanos.put(place.kind, now);
             }
-            while (taken.size() < places) {
+            while (taken.size() < places || hasRoomForGuest()) {
                 // Stalled clients come in crowds, and each would cost all behind it the grace period again.
                 Waiter next = poll(place.wasCutOff || overload.isOverloaded());
                 if (next == null) {

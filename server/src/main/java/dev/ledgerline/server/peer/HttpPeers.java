@@ -1,5 +1,7 @@
 package dev.ledgerline.server.peer;
 
+import org.eclipse.jetty.util.thread.Scheduler;
+import java.util.concurrent.ThreadLocalRandom;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -39,7 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls other coordinators. A call has no time limit, since a large commit may rightly take long. It is given up when
- * the peer stops answering pings, which that peer does on its network threads however busy it is. Thread-safe.
+ * the peer stops answering pings, which that peer does on its network threads however busy it is, or when its answers do
+ * not name the call. Thread-safe.
  */
 public final class HttpPeers implements Peers, AutoCloseable {
     private static final int THREADS = 8;
@@ -50,6 +53,9 @@ public final class HttpPeers implements Peers, AutoCloseable {
 
     /** Longer than a collection or one lost packet, and short enough for a takeover within three seconds. */
     private static final Duration SILENCE = Duration.ofSeconds(1);
+
+    /** A call that its peer does not name for this long was lost on the way, or its reply was. */
+    private static final Duration LOST_AFTER = PeerRoutes.NAMED_AFTER.plusSeconds(3);
 
     private final String self;
     private final @Nullable Tokens tokens;
@@ -82,16 +88,47 @@ public final class HttpPeers implements Peers, AutoCloseable {
 
     @Override
     public Pending<byte[]> call(String address, String table, byte[] message) {
+        String id = Long.toHexString(ThreadLocalRandom.current().nextLong());
         Request request = newRequest(address, table, "")
                 .method(HttpMethod.POST)
+                .headers(headers -> headers.put(PeerRoutes.CALL_HEADER, id))
                 .idleTimeout(0, TimeUnit.SECONDS)
                 .body(new BytesRequestContent(MediaTypes.BYTES, slices(message)));
         long startNanos = System.nanoTime();
         CompletableFuture<ContentResponse> reply =
                 new CompletableResponseListener(request, PeerRoutes.MAX_MESSAGE_BYTES).send();
+        watch(address, id, request, reply, LOST_AFTER, startNanos);
         return new Pending<>(
                 reply.handle((response, failure) -> failure == null && response.getStatus() == 200),
-                () -> contentOf(address, await(address, request, reply, startNanos)));
+                () -> contentOf(address, await(address, table, request, reply, startNanos)));
+    }
+
+    /** Needs no thread, so it also ends a call that waits for one. */
+    private void watch(
+            String address, String id, Request request, CompletableFuture<?> reply, Duration after, long namedNanos) {
+        Runnable look = () -> {
+            var unused = pings.answer(address).thenAccept(answer -> {
+                long nowNanos = System.nanoTime();
+                Pulse pulse = answer.pulse();
+                boolean mayBeAtIt = pulse == null ? answer.isAlive() : pulse.calls().contains(id);
+                if (!mayBeAtIt && nowNanos - namedNanos > LOST_AFTER.toNanos()) {
+                    abort(request, new IOException("the call or its reply was lost"));
+                } else if (!reply.isDone()) {
+                    watch(address, id, request, reply, SILENCE, mayBeAtIt ? nowNanos : namedNanos);
+                }
+            });
+        };
+        Scheduler.Task next = http.getScheduler().schedule(look, after);
+        var unused = reply.whenComplete((response, failure) -> next.cancel());
+    }
+
+    @Override
+    public void tell(String address, String table, byte[] message) {
+        newRequest(address, table, "")
+                .method(HttpMethod.POST)
+                .timeout(2 * SILENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .body(new BytesRequestContent(MediaTypes.BYTES, message))
+                .send(result -> {});
     }
 
     private static byte[] contentOf(String address, ContentResponse reply) {
@@ -145,26 +182,32 @@ public final class HttpPeers implements Peers, AutoCloseable {
     @Override
     public boolean isAlive(String address) {
         start();
-        return pings.answer(address).join();
+        return pings.answer(address).join().isAlive();
     }
 
     @Override
-    public boolean answersPromptly(String address) {
+    public boolean canSequence(String address, String table) {
         start();
-        return lastChances.answer(address).join();
+        return pings.answer(address).join().canSequence(table);
+    }
+
+    @Override
+    public boolean answersPromptly(String address, String table) {
+        start();
+        return lastChances.answer(address).join().canSequence(table);
     }
 
     private ContentResponse await(
-            String address, Request request, CompletableFuture<ContentResponse> reply, long startNanos) {
+            String address, String table, Request request, CompletableFuture<ContentResponse> reply, long startNanos) {
         try (Trace.Span unused = Trace.enter(Phase.FORWARD)) {
             while (true) {
                 try {
                     return reply.get(Pings.INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException slow) {
                     // A new ping would take its whole time again, while the table has long had another sequencer.
-                    if ((pings.hasFailedSince(address, startNanos) || !isAliveOrAnswers(address, reply))
+                    if ((pings.hasFailedSince(address, startNanos) || !isAliveOrAnswers(address, table, reply))
                             && !reply.isDone()) {
-                        throw abandon(address, request, new IOException("it does not answer pings"));
+                        throw abandon(address, request, new IOException("it does not answer pings, or its store fails for this table"));
                     }
                 }
             }
@@ -176,15 +219,20 @@ public final class HttpPeers implements Peers, AutoCloseable {
         }
     }
 
-    private boolean isAliveOrAnswers(String address, CompletableFuture<ContentResponse> reply) {
+    private boolean isAliveOrAnswers(String address, String table, CompletableFuture<ContentResponse> reply) {
         return pings.answer(address)
+                .thenApply(answer -> answer.canSequence(table))
                 .applyToEither(reply.handle((content, failure) -> true), alive -> alive)
                 .join();
     }
 
     private static PeerUnreachableException abandon(String address, Request request, Exception cause) {
-        var unused = request.abort(cause);
+        abort(request, cause);
         return unreachable(address, cause);
+    }
+
+    private static void abort(Request request, Exception cause) {
+        var unused = request.abort(cause);
     }
 
     private static PeerUnreachableException unreachable(String address, Throwable cause) {

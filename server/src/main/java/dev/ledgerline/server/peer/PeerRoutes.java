@@ -1,5 +1,9 @@
 package dev.ledgerline.server.peer;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.time.Duration;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.CorruptException;
@@ -14,7 +18,7 @@ import dev.ledgerline.server.http.Site;
 import java.util.List;
 
 /** The receiving end of {@link HttpPeers}. */
-public record PeerRoutes(Ledger ledger, Lane lane, Lane followers) {
+public final class PeerRoutes {
     static final String PING = Site.INTERNAL + "ping";
     static final String TABLES = Site.INTERNAL + "tables/";
 
@@ -22,6 +26,24 @@ public record PeerRoutes(Ledger ledger, Lane lane, Lane followers) {
 
     /** A client's largest handle or merge request, and the message around it. */
     static final int MAX_MESSAGE_BYTES = 9 << 19;
+
+    static final String CALL_HEADER = "Ledgerline-Call";
+
+    /** Pings name the calls that have taken this long. */
+    static final Duration NAMED_AFTER = Duration.ofSeconds(2);
+
+    private final Ledger ledger;
+    private final Lane lane;
+    private final Lane followers;
+
+    /** When each call that is not yet answered arrived. */
+    private final Map<String, Long> arrivedNanos = new ConcurrentHashMap<>();
+
+    public PeerRoutes(Ledger ledger, Lane lane, Lane followers) {
+        this.ledger = ledger;
+        this.lane = lane;
+        this.followers = followers;
+    }
 
     public List<Route> routes() {
         return List.of(
@@ -45,14 +67,29 @@ public record PeerRoutes(Ledger ledger, Lane lane, Lane followers) {
     }
 
     private void ping(Exchange exchange) {
-        if (!ledger.canSequence()) {
-            throw LedgerlineException.busy(
-                    "This coordinator's writes to the store hang or fail, so it cannot sequence.");
+        if (!ledger.canRead()) {
+            throw LedgerlineException.busy("This coordinator cannot reach its store, so it cannot sequence.");
         }
-        exchange.sendNoContent();
+        long nowNanos = System.nanoTime();
+        Pulse pulse = Pulse.of(
+                ledger.stuckTables(),
+                arrivedNanos.entrySet().stream()
+                        .filter(call -> nowNanos - call.getValue() > NAMED_AFTER.toNanos())
+                        .map(Map.Entry::getKey)
+                        .collect(Collectors.toSet()));
+        if (pulse.equals(Pulse.PLAIN)) {
+            exchange.sendNoContent();
+        } else {
+            exchange.sendJson(200, pulse);
+        }
     }
 
     private void call(Exchange exchange) {
+        String id = exchange.header(CALL_HEADER);
+        if (id != null && id.length() <= 2 * Long.BYTES) {
+            arrivedNanos.put(id, System.nanoTime());
+            exchange.own(() -> arrivedNanos.remove(id));
+        }
         exchange.body()
                 .readAll(
                         MAX_MESSAGE_BYTES,

@@ -1,5 +1,10 @@
 package dev.ledgerline.server.peer;
 
+import org.eclipse.jetty.client.CompletableResponseListener;
+import org.eclipse.jetty.client.ContentResponse;
+import org.eclipse.jetty.client.Request;
+import java.io.IOException;
+import dev.ledgerline.api.Json;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,15 +20,25 @@ import org.jspecify.annotations.Nullable;
 final class Pings {
     static final Duration INTERVAL = Duration.ofMillis(250);
 
+    private static final int MAX_PULSE_BYTES = 1 << 20;
+
     private final HttpClient http;
     private final Duration patience;
     private final Map<String, Ping> recent = new HashMap<>();
     private final Map<String, Long> repliedNanos = new ConcurrentHashMap<>();
     private final Map<String, Long> failedNanos = new ConcurrentHashMap<>();
 
-    private record Ping(long sentNanos, CompletableFuture<Boolean> answered) {
+    /** @param pulse null if the peer is not alive, or if only its replies to other calls show that it is */
+    record Answer(boolean isAlive, @Nullable Pulse pulse) {
+        boolean canSequence(String table) {
+            return isAlive && (pulse == null || pulse.canSequence(table));
+        }
+    }
+
+    private record Ping(long sentNanos, CompletableFuture<Answer> answered) {
         boolean isStale() {
-            return answered.isDone() && (!answered.join() || System.nanoTime() - sentNanos > INTERVAL.toNanos());
+            return answered.isDone()
+                    && (!answered.join().isAlive() || System.nanoTime() - sentNanos > INTERVAL.toNanos());
         }
     }
 
@@ -33,7 +48,7 @@ final class Pings {
     }
 
     /** Completes within the patience, and never exceptionally. */
-    synchronized CompletableFuture<Boolean> answer(String address) {
+    synchronized CompletableFuture<Answer> answer(String address) {
         recent.values().removeIf(Ping::isStale);
         return recent.computeIfAbsent(address, this::send).answered;
     }
@@ -51,24 +66,38 @@ final class Pings {
         return nanos != null && nanos - other > 0;
     }
 
-    private boolean showsLife(String address, Result result) {
+    private Answer judge(String address, @Nullable ContentResponse reply, @Nullable Throwable failure) {
         long nowNanos = System.nanoTime();
-        boolean alive = result.getFailure() instanceof TimeoutException
+        Pulse pulse = reply == null ? null : pulseOf(reply);
+        boolean alive = failure instanceof TimeoutException
                 ? isAfter(repliedNanos.get(address), nowNanos - patience.toNanos() / 2)
-                : result.isSucceeded() && result.getResponse().getStatus() == 204;
+                : pulse != null;
         if (!alive) {
             failedNanos.put(address, nowNanos);
         }
-        return alive;
+        return new Answer(alive, pulse);
+    }
+
+    private static @Nullable Pulse pulseOf(ContentResponse reply) {
+        try {
+            return switch (reply.getStatus()) {
+                case 204 -> Pulse.PLAIN;
+                case 200 -> Json.mapper().readValue(reply.getContent(), Pulse.class);
+                default -> null;
+            };
+        } catch (IOException noCoordinator) {
+            return null;
+        }
     }
 
     private Ping send(String address) {
-        CompletableFuture<Boolean> answered = new CompletableFuture<>();
-        http.newRequest(address + PeerRoutes.PING)
+        Request request = http.newRequest(address + PeerRoutes.PING)
                 // A pool of its own, so that it neither queues behind calls nor waits for a new connection.
                 .tag(PeerRoutes.PING)
-                .timeout(patience.toMillis(), TimeUnit.MILLISECONDS)
-                .send(result -> answered.complete(showsLife(address, result)));
+                .timeout(patience.toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture<Answer> answered = new CompletableResponseListener(request, MAX_PULSE_BYTES)
+                .send()
+                .handle((reply, failure) -> judge(address, reply, failure));
         return new Ping(System.nanoTime(), answered);
     }
 }

@@ -51,6 +51,18 @@ class LaneTest {
     }
 
     @Test
+    void aTableThatFillsASmallLaneLeavesOneMorePlaceToAnother() {
+        Lane lane = new Lane("test", 2, 100, FOR_EVER).takingGuest();
+        enter(lane, "a x 0", "a x 1", "a x 2", "b x 0", "b x 1", "c x 0");
+        assertThat(admitted).containsExactly("a x 0", "a x 1", "b x 0");
+
+        places.removeLast().close();
+        assertThat(admitted).hasSize(4).doesNotContain("a x 2");
+        leaveAll();
+        assertThat(admitted).hasSize(6);
+    }
+
+    @Test
     void severalKindsOfRequestThatHangLeavePlacesForAnother() {
         Lane lane = new Lane("test", 16, 100, FOR_EVER).limitingKinds();
         for (int i = 0; i < 60; i++) {

@@ -1,5 +1,10 @@
 package dev.ledgerline.server.peer;
 
+import dev.ledgerline.server.Served;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.Map;
+import dev.ledgerline.core.runtime.Pending;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +69,43 @@ class HttpPeersTest {
                     call.send(200, MediaTypes.BYTES, body);
                 }));
         assertThat(peers.call(address, "t", message).finish()).isEqualTo(message);
+    }
+
+    @Test
+    void aCallThatALivingPeerNeverNamesIsGivenUpThoughNoThreadWaitsForIt() {
+        String address = serve(Exchange::sendNoContent, lost -> {});
+        Pending<byte[]> call = peers.call(address, "t", MESSAGE);
+
+        assertThat(call.smooth()).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(false);
+        assertThatThrownBy(call::finish).isInstanceOf(PeerUnreachableException.class);
+    }
+
+    @Test
+    void aCallThatThePeerNamesIsAwaitedPastThatLimit() {
+        Map<String, Exchange> calls = new ConcurrentHashMap<>();
+        AtomicInteger pings = new AtomicInteger();
+        String address = serve(
+                ping -> {
+                    ping.sendJson(200, Pulse.of(List.of(), calls.keySet()));
+                    if (pings.incrementAndGet() == 3) {
+                        calls.values().forEach(call -> call.send(200, MediaTypes.BYTES, MESSAGE));
+                    }
+                },
+                call -> call.body().readAll(100, body -> calls.put(call.header(PeerRoutes.CALL_HEADER), call)));
+
+        assertThat(peers.call(address, "t", MESSAGE).smooth())
+                .succeedsWithin(Duration.ofMinutes(1))
+                .isEqualTo(true);
+    }
+
+    @Test
+    void aPeerThatIsStuckOnOneTableStillSequencesOthers() {
+        String address = serve(ping -> ping.sendJson(200, Pulse.of(List.of("sick"), Set.of())), neverAnswered -> {});
+
+        Served.await("it answers", () -> peers.canSequence(address, "good"));
+        assertThat(peers.canSequence(address, "sick")).isFalse();
+        assertThatThrownBy(() -> peers.call(address, "sick", MESSAGE).finish())
+                .hasMessageContaining("its store fails for this table");
     }
 
     @Test
