@@ -1,9 +1,6 @@
 package dev.ledgerline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.Stream;
-import java.net.Socket;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -17,6 +14,8 @@ import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.Product;
 import dev.ledgerline.command.Product.Service;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -166,7 +166,9 @@ class ProcessesTest {
         for (int i = 0; i < 50; i++) {
             try (Socket socket = new Socket(url.getHost(), url.getPort())) {
                 socket.getOutputStream().write(("GET /health HTTP/1.1\r\n" + headers + "\r\n\r\n").getBytes(UTF_8));
-                assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 400");
+                assertThat(socket.getInputStream().readNBytes(12))
+                        .asString(UTF_8)
+                        .isEqualTo("HTTP/1.1 400");
             }
         }
 

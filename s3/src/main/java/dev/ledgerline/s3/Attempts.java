@@ -11,7 +11,9 @@ import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.apache.hc.core5.http.NoHttpResponseException;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
@@ -35,9 +37,9 @@ final class Attempts {
 
     private final String action;
     private final String location;
-    private final long bytes;
     private final Platform platform;
     private final long deadlineNanos;
+    private long bytes;
     private int failures;
     private int timeouts;
     private int throttled;
@@ -58,13 +60,33 @@ final class Attempts {
 
     /** Repeats {@code request}, which must be safe to repeat, until it returns or fails for good. */
     <T> T run(Function<AwsRequestOverrideConfiguration, T> request) {
+        return run(request, null);
+    }
+
+    /**
+     * The same, but the first timeout is followed by a small question in the request's place. So a silent store is not
+     * waited for as if it were sending much, and a slow one gets the time that the true size needs.
+     *
+     * @param question returns how many bytes the request will carry, as far as it tells
+     */
+    <T> T run(
+            Function<AwsRequestOverrideConfiguration, T> request,
+            @Nullable ToLongFunction<AwsRequestOverrideConfiguration> question) {
+        ToLongFunction<AwsRequestOverrideConfiguration> unasked = question;
         while (true) {
-            Duration timeout = Duration.ofMillis((FIRST_TIMEOUT_MILLIS + bytes / BYTES_PER_MILLI) << timeouts);
+            ToLongFunction<AwsRequestOverrideConfiguration> due = timeouts > 0 ? unasked : null;
+            long carried = due == null ? bytes : 0;
+            Duration timeout = Duration.ofMillis((FIRST_TIMEOUT_MILLIS + carried / BYTES_PER_MILLI) << timeouts);
             long startNanos = platform.nanoTime();
             try (Trace.Span unused = Trace.enter(Phase.STORE)) {
-                return request.apply(AwsRequestOverrideConfiguration.builder()
+                AwsRequestOverrideConfiguration settings = AwsRequestOverrideConfiguration.builder()
                         .apiCallAttemptTimeout(timeout)
-                        .build());
+                        .build();
+                if (due == null) {
+                    return request.apply(settings);
+                }
+                bytes = Math.max(bytes, due.applyAsLong(settings));
+                unasked = null;
             } catch (LedgerlineException own) {
                 throw own;
             } catch (RuntimeException failure) {

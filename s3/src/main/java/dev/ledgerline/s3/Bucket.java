@@ -10,10 +10,13 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -169,13 +172,17 @@ final class Bucket {
 
     ListObjectsV2Response listPage(String prefix, int keys, Consumer<ListObjectsV2Request.Builder> details) {
         // XML cannot carry every character of a key, so they come URL-encoded and the SDK decodes them.
-        return new Attempts("list", location(prefix), (long) keys * BYTES_PER_KEY)
-                .run(timeout -> whole(client.listObjectsV2(list -> list.bucket(name)
+        BiFunction<Integer, AwsRequestOverrideConfiguration, ListObjectsV2Response> page =
+                (most, timeout) -> whole(client.listObjectsV2(list -> list.bucket(name)
                         .prefix(prefix)
-                        .maxKeys(keys)
+                        .maxKeys(most)
                         .encodingType(EncodingType.URL)
                         .overrideConfiguration(timeout)
-                        .applyMutation(details))));
+                        .applyMutation(details)));
+        return new Attempts("list", location(prefix), (long) keys * BYTES_PER_KEY)
+                .run(
+                        timeout -> page.apply(keys, timeout),
+                        timeout -> page.apply(1, timeout).contents().size());
     }
 
     /** A 200 can carry any XML, or none, which the SDK would pass on as a listing that has ended. */
@@ -258,7 +265,8 @@ final class Bucket {
             String key,
             long expectedBytes,
             ResponseTransformer<GetObjectResponse, T> reader) {
-        return new Attempts("read", location(key), expectedBytes).run(timeout -> {
+        boolean isWhole = request.build().range() == null;
+        Function<AwsRequestOverrideConfiguration, Optional<T>> get = timeout -> {
             try {
                 return Optional.of(client.getObject(
                         request.bucket(name).overrideConfiguration(timeout).build(), reader));
@@ -268,7 +276,20 @@ final class Bucket {
                 }
                 throw refusal;
             }
-        });
+        };
+        return new Attempts("read", location(key), expectedBytes)
+                .run(get, isWhole ? timeout -> likelySize(key, timeout) : null);
+    }
+
+    /** Only for a deadline. What a refusal means is left to the request itself. */
+    private long likelySize(String key, AwsRequestOverrideConfiguration timeout) {
+        try {
+            Long size = client.headObject(head -> head.bucket(name).key(key).overrideConfiguration(timeout))
+                    .contentLength();
+            return Objects.requireNonNullElse(size, 0L);
+        } catch (S3Exception refusal) {
+            return 0;
+        }
     }
 
     private Optional<HeadObjectResponse> head(String key) {

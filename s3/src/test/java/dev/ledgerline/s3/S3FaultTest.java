@@ -23,6 +23,7 @@ import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.store.Upload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,29 @@ class S3FaultTest {
         relay.script(STALL, STALL, STALL);
 
         assertFailsWith(ErrorCode.BUSY, "Could not read s3://", () -> store.read("slot"));
+    }
+
+    @Test
+    void aLargeObjectIsReadOverALinkAsSlowAsItCouldBeWrittenOver() {
+        bucket.direct.create("slot", ByteBuffer.allocate(4 << 20));
+        FaultyRelay.Fault slowLink = upstream -> {
+            byte[] reply = upstream.forward();
+            Platform.system().sleep(Duration.ofMillis(reply.length / 800));
+            return reply;
+        };
+        relay.script(slowLink, slowLink, slowLink, slowLink);
+
+        assertThat(store.read("slot")).hasSize(4 << 20);
+    }
+
+    @Test
+    void aSilentStoreIsNotWaitedForAsIfItWereSendingALongListing() {
+        relay.script(STALL, STALL, STALL);
+
+        assertFailsWith(ErrorCode.BUSY, "Could not list s3://", () -> store.list("", "", 1000));
+        assertThat(relay.requests())
+                .filteredOn(head -> head.contains("max-keys=1000"))
+                .hasSizeLessThan(2);
     }
 
     @Test

@@ -106,7 +106,8 @@ class SlowClientsTest {
         }
         Served.await("every place is taken", () -> running("uploads") == places);
 
-        assertThat(served.commit(served.create("beside_sorts"), adds(0, 20_000))).isEqualTo(1);
+        assertThat(served.commit(served.create("beside_sorts"), adds(0, 20_000)))
+                .isEqualTo(1);
     }
 
     @Test

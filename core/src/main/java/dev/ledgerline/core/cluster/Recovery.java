@@ -1,9 +1,9 @@
 package dev.ledgerline.core.cluster;
 
-import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Snapshot;

@@ -18,6 +18,7 @@ import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ public final class Router {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration QUIET = Duration.ofMillis(250);
     private static final Duration TIME_TO_BE_WITNESSED = Duration.ofSeconds(1);
+    private static final Duration FAILOVER = Duration.ofSeconds(3);
     private static final int MAX_PAUSE_MILLIS = 50;
     private static final int FENCE_RACES = 3;
 
@@ -55,7 +57,10 @@ public final class Router {
      * @param complainer the address of a sender that does not hear the receiver
      */
     private record Forwarded(
-            long term, Long proof, @Nullable Request request, @Nullable String complainer) {
+            long term,
+            Long proof,
+            @Nullable Request request,
+            @Nullable String complainer) {
         private Forwarded {
             Objects.requireNonNull(proof, "it is from a release that does not prove its store");
         }
@@ -189,6 +194,9 @@ public final class Router {
     public void takeOver(TableState seen) {
         try {
             table.takeover().attempt(seen, peers.self());
+            if (head.leads(head.peek())) {
+                health.forgetLoss();
+            }
         } catch (LedgerlineException e) {
             // A coordinator's trouble with the store is no answer to a client's request, which may be a repeat.
             throw e.code() == ErrorCode.BAD_REQUEST && !peers.self().isEmpty() ? new StoreException(e.detail(), e) : e;
@@ -213,7 +221,7 @@ public final class Router {
 
     /** For a write that has waited since {@code sinceNanos}. Returns whether {@code silent} is out of the way. */
     private boolean depose(Entry.Fence silent, long sinceNanos) {
-        health.missed(silent);
+        health.missed(silent, platform.nanoTime());
         if (head.peek().isSequencedBy(silent.term()) && muteness.isTimeToComplain()) {
             peers.tell(silent.address(), table.name(), seal(silent, null, peers.self()));
         }
@@ -223,14 +231,38 @@ public final class Router {
         // A third that answers may only mean that this process's own network has been mended, so it is asked again.
         boolean isTheOneCutOff =
                 (health.hasHeard(silent) ? reachesWitnessOf(silent) : wasMuteFromTheStart(silent)) && !isBack(silent);
-        for (int race = 0; race < FENCE_RACES && isTheOneCutOff; race++) {
+        if (isTheOneCutOff && outrun(silent)) {
+            return true;
+        }
+        return health.isOf(silent) ? muteness.awaitEnd(silent) : !head.look().isSequencedBy(silent.term());
+    }
+
+    /** Takes the table from a sequencer whose log moves. Returns whether its term has ended. */
+    private boolean outrun(Entry.Fence silent) {
+        for (int race = 0; race < FENCE_RACES; race++) {
             TableState state = head.look();
             if (!state.isSequencedBy(silent.term())) {
                 return true;
             }
             takeOver(state);
         }
-        return health.isOf(silent) ? muteness.awaitEnd(silent) : !head.look().isSequencedBy(silent.term());
+        return false;
+    }
+
+    /**
+     * Writes that have just waited out one sequencer give its successor two short pings instead of another second. That
+     * happens once for each loss, and never to one that has led since, so the table does not go back and forth.
+     */
+    private boolean deposeSilentSuccessor(Entry.Fence successor) {
+        if (!health.followsOneLostSince(successor, platform.nanoTime() - FAILOVER.toNanos())
+                || IntStream.range(0, 2).anyMatch(ping -> isBack(successor))) {
+            return false;
+        }
+        try {
+            return Witnesses.of(table.storage(), successor).isEmpty() && outrun(successor);
+        } finally {
+            health.forgetLoss();
+        }
     }
 
     /** Whether nobody has ever reached it, though there was time to, while this process reaches those it knew before. */
@@ -338,6 +370,9 @@ public final class Router {
         private Pending<Request.Answer> forward(Entry.Fence sequencer) {
             long startNanos = platform.nanoTime();
             health.trying(sequencer, startNanos);
+            if (deposeSilentSuccessor(sequencer)) {
+                throw new NotSequencerException();
+            }
             if (health.isOf(sequencer) && !isAliveAfterAll(sequencer)) {
                 // It may hear this process without being heard, and each request sent would keep its log moving.
                 throw depose(sequencer, startNanos) || !health.isOf(sequencer)

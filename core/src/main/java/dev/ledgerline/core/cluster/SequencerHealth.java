@@ -9,6 +9,9 @@ final class SequencerHealth {
     private volatile Entry.@Nullable Fence silent;
     private volatile @Nullable FirstTry firstTry;
 
+    /** When the sequencer that used to answer last failed to, unless any has been heard or tried since. */
+    private volatile @Nullable Long lostNanos;
+
     private record FirstTry(Entry.Fence sequencer, long nanos) {}
 
     void trying(Entry.Fence sequencer, long nowNanos) {
@@ -31,10 +34,25 @@ final class SequencerHealth {
     void heard(Entry.Fence sequencer) {
         heard = sequencer;
         silent = null;
+        lostNanos = null;
     }
 
-    void missed(Entry.Fence sequencer) {
+    void missed(Entry.Fence sequencer, long nowNanos) {
         silent = sequencer;
+        if (hasHeard(sequencer)) {
+            lostNanos = nowNanos;
+        }
+    }
+
+    /** Whether {@code sequencer} is new, and this process lost the one before it at {@code nanos} or later. */
+    boolean followsOneLostSince(Entry.Fence sequencer, long nanos) {
+        Long lost = lostNanos;
+        return lost != null && lost - nanos >= 0 && !hasHeard(sequencer);
+    }
+
+    /** This process has led since, or has had its one try at the successor. */
+    void forgetLoss() {
+        lostNanos = null;
     }
 
     /** Whether it has answered at any time in its term. */

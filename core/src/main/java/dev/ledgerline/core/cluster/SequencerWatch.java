@@ -72,7 +72,7 @@ public final class SequencerWatch {
             }
             return;
         }
-        router.health().missed(sequencer);
+        router.health().missed(sequencer, platform.nanoTime());
         if (router.health().hasHeard(sequencer) || hasPassed(STRANGERS_GRACE, watchedSinceNanos)) {
             router.deposeIfQuiet(sequencer, askedNanos);
         }

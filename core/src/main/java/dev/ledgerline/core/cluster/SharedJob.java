@@ -1,8 +1,8 @@
 package dev.ledgerline.core.cluster;
 
-import java.time.Duration;
-import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.sequence.LockWaits;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;

@@ -1,7 +1,5 @@
 package dev.ledgerline.core.merge;
 
-import dev.ledgerline.core.store.StoreException;
-import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
@@ -17,9 +15,11 @@ import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -230,7 +230,8 @@ public final class MergeTracker {
         boolean isIdle() {
             try {
                 return leases.idleMillis(steadyMillis()) > MAX_IDLE.toMillis()
-                        || notes.update(() -> leases.idleMillis(steadyMillis()), leases.missing()) > MAX_IDLE.toMillis();
+                        || notes.update(() -> leases.idleMillis(steadyMillis()), leases.missing())
+                                > MAX_IDLE.toMillis();
             } catch (StoreException e) {
                 LOG.debug("The idle time of merge {} was not noted: {}", merge.id(), e.detail());
                 return false;

@@ -1,9 +1,9 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;

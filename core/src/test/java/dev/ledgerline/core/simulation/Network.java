@@ -121,7 +121,8 @@ final class Network {
                 if (isOpen(machine, to.machine)) {
                     scheduler.spawn(to.machine.tasks, "complaint", () -> {
                         scheduler.await(world.faults.latency(true), "complaint from " + machine.address);
-                        serve(to.ledger, ledger -> ledger.receive(table, request).finish());
+                        serve(to.ledger, ledger -> ledger.receive(table, request)
+                                .finish());
                     });
                 }
             }

@@ -15,6 +15,7 @@ import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LivenessTest {
@@ -127,6 +128,35 @@ class LivenessTest {
     @Test
     void aSequencerThatIsMuteFromTheStartIsReplacedThoughItsLogMoves() {
         assertThat(sequencerAfterAStrangerStaysSilent(false)).isEqualTo("second");
+    }
+
+    @Test
+    void aSuccessorThatIsCutOffInTurnIsReplacedWithoutASecondWaitAndOnlyOnce() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node frozen = cluster.start("frozen");
+            Cluster.Node successor = cluster.start("successor");
+            Cluster.Node third = cluster.start("third");
+            frozen.append(1);
+            successor.append(1);
+            third.append(1);
+            third.version();
+            AtomicInteger silences = new AtomicInteger();
+            third.hearsPings = false;
+            third.link = delivery -> {
+                silences.incrementAndGet();
+                successor.table().router().takeOver(successor.table().log().current());
+                return CUT.carry(delivery);
+            };
+
+            assertThat(third.send(Edit.add("b", 1), CommitOptions.NONE)).isEqualTo(4);
+            assertThat(silences).hasValue(1);
+
+            successor.link = CUT;
+            successor.hearsPings = false;
+            writeWhileWatched(cluster, successor, third);
+            assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> successor.send(Edit.add("c", 1), CommitOptions.NONE));
+            assertThat(third.table().describe(At.newest()).sequencer()).isEqualTo("third");
+        }
     }
 
     @Test

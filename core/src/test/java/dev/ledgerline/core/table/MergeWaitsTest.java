@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class MergeWaitsTest {
     private final Cluster cluster = new Cluster(Cluster.DEFINITION);
     private Cluster.Node node = cluster.start("node");
-    private final String id = node.table().merges().open(MergeRequest.of(null, 4)).id();
+    private final String id =
+            node.table().merges().open(MergeRequest.of(null, 4)).id();
 
     @AfterEach
     void close() {
@@ -32,14 +33,16 @@ class MergeWaitsTest {
 
     @Test
     void leasesAtEarlierSequencersKeepAMergeOpenForAnHour() {
-        assertThat(isOpenAfterTerms(4, term -> node.table().merges().renewLease(id, 0))).isTrue();
+        assertThat(isOpenAfterTerms(4, term -> node.table().merges().renewLease(id, 0)))
+                .isTrue();
         assertThat(isOpenAfterTerms(2, term -> {})).isTrue();
         assertThat(isOpenAfterTerms(1, term -> {})).isFalse();
     }
 
     @Test
     void resultsAtEarlierSequencersKeepAMergeOpenForAnHour() {
-        assertThat(isOpenAfterTerms(4, task -> node.handIn(id, task, Edit.add("file-" + task, task)))).isTrue();
+        assertThat(isOpenAfterTerms(4, task -> node.handIn(id, task, Edit.add("file-" + task, task))))
+                .isTrue();
         assertThat(isOpenAfterTerms(2, term -> {})).isTrue();
         assertThat(isOpenAfterTerms(2, term -> {})).isFalse();
     }
@@ -50,8 +53,8 @@ class MergeWaitsTest {
             node.handIn(id, task, Edit.add("file-" + task, task));
         }
         Merges merges = node.table().merges();
-        node.pauseAt(StoreStep.Kind.CREATE.of("log/"), () -> assertThat(CompletableFuture.runAsync(
-                        () -> assertRefused(ErrorCode.BUSY, () -> merges.commit(id))))
+        node.pauseAt(StoreStep.Kind.CREATE.of("log/"), () -> assertThat(
+                        CompletableFuture.runAsync(() -> assertRefused(ErrorCode.BUSY, () -> merges.commit(id))))
                 .succeedsWithin(Duration.ofMinutes(1)));
 
         assertThat(merges.commit(id)).isEqualTo(1);

@@ -1,7 +1,5 @@
 package dev.ledgerline.server.peer;
 
-import org.eclipse.jetty.util.thread.Scheduler;
-import java.util.concurrent.ThreadLocalRandom;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -23,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
@@ -37,6 +36,7 @@ import org.eclipse.jetty.util.URIUtil;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.eclipse.jetty.util.thread.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +110,8 @@ public final class HttpPeers implements Peers, AutoCloseable {
             var unused = pings.answer(address).thenAccept(answer -> {
                 long nowNanos = System.nanoTime();
                 Pulse pulse = answer.pulse();
-                boolean mayBeAtIt = pulse == null ? answer.isAlive() : pulse.calls().contains(id);
+                boolean mayBeAtIt =
+                        pulse == null ? answer.isAlive() : pulse.calls().contains(id);
                 if (!mayBeAtIt && nowNanos - namedNanos > LOST_AFTER.toNanos()) {
                     abort(request, new IOException("the call or its reply was lost"));
                 } else if (!reply.isDone()) {
@@ -207,7 +208,10 @@ public final class HttpPeers implements Peers, AutoCloseable {
                     // A new ping would take its whole time again, while the table has long had another sequencer.
                     if ((pings.hasFailedSince(address, startNanos) || !isAliveOrAnswers(address, table, reply))
                             && !reply.isDone()) {
-                        throw abandon(address, request, new IOException("it does not answer pings, or its store fails for this table"));
+                        throw abandon(
+                                address,
+                                request,
+                                new IOException("it does not answer pings, or its store fails for this table"));
                     }
                 }
             }

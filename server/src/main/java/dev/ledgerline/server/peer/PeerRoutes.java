@@ -1,9 +1,5 @@
 package dev.ledgerline.server.peer;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.time.Duration;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.CorruptException;
@@ -15,7 +11,11 @@ import dev.ledgerline.server.http.Parameters;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
 import dev.ledgerline.server.http.Site;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** The receiving end of {@link HttpPeers}. */
 public final class PeerRoutes {

@@ -1,10 +1,5 @@
 package dev.ledgerline.server.peer;
 
-import dev.ledgerline.server.Served;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.util.Map;
-import dev.ledgerline.core.runtime.Pending;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +7,9 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sequencing;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
+import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.server.Served;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.HttpListener;
@@ -28,8 +25,11 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
