@@ -66,6 +66,9 @@ final class Restore implements Proposal {
             return version;
         } finally {
             gate.open(this);
+            if (undo != null) {
+                undo.close();
+            }
         }
     }
 

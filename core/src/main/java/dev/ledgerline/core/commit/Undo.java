@@ -1,5 +1,7 @@
 package dev.ledgerline.core.commit;
 
+import dev.ledgerline.core.memory.Allowance;
+import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.EntryCursor;
@@ -29,27 +31,47 @@ import org.roaringbitmap.RoaringBitmap;
  * The actions that undo the commits after some version. It follows the log, and each step costs what was committed
  * since the last, not the table. Not thread-safe, and unusable after a failure.
  */
-final class Undo {
+final class Undo implements AutoCloseable {
     private static final int BATCH_ROWS = 4096;
+
+    /** The selections, what the pieces have found, and the copies that a step makes of them. */
+    private static final int BITMAPS_AT_ONCE = 6;
 
     private final TableLog table;
     private final Storage storage;
     private final Snapshot target;
+    private final Allowance.Share place;
+    private final Loan memory;
     /** The rows of the target that {@link #adds} holds. */
     private final Selection copied = new Selection();
 
     private final List<Piece> adds = new ArrayList<>();
     private final List<Piece> removes = new ArrayList<>();
     private long version;
+    private long mostBitmapBytes;
 
     /** A run of actions, which remembers where its paths were found. No two share a path. */
     private record Piece(RunRef run, PathSet paths) {}
 
+    /** Waits until its bitmaps, at a bit for each row of the table, fit beside those of other restores. */
     Undo(TableLog table, TableState target) {
         this.table = table;
         this.storage = table.storage();
         this.target = target.files();
         this.version = target.version();
+        long rows = Math.max(rowsOf(this.target), rowsOf(table.head().peek().files()));
+        this.place = storage.resources().restores().take(BITMAPS_AT_ONCE * rows / Byte.SIZE);
+        this.memory = storage.resources().cache().newLoan();
+    }
+
+    private static long rowsOf(Snapshot files) {
+        return files.refs().stream().mapToLong(RunRef::rows).sum();
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+        place.close();
     }
 
     /** The only version that the actions may follow. */
@@ -87,6 +109,8 @@ final class Undo {
                 toRemove.include(paths.liveRowsIn(head.files()));
             }
         });
+        mostBitmapBytes = Math.max(mostBitmapBytes, Math.max(copied.bytes() + toAdd.bytes(), toRemove.bytes()));
+        memory.resize(BITMAPS_AT_ONCE * mostBitmapBytes);
         toAdd.exclude(copied.rows());
         copied.include(toAdd.rows());
         if (!toAdd.rows().isEmpty()) {
@@ -154,6 +178,12 @@ final class Undo {
                     .filter(run -> !run.getValue().isEmpty())
                     .map(run -> new Rows(run.getKey(), run.getValue()))
                     .toList();
+        }
+
+        long bytes() {
+            return byRun.values().stream()
+                    .mapToLong(RoaringBitmap::getLongSizeInBytes)
+                    .sum();
         }
 
         private RoaringBitmap of(RunId run) {

@@ -176,8 +176,9 @@ public final class History {
      * one commit, if there is any, and stops at the end of a slot once it holds enough to be worth folding.
      */
     public TableState legByPath(TableState start, TableState head) {
+        long legBytes = Math.min(LEG_TAIL_BYTES, storage.resources().memory().totalBytes() / 16);
         Predicate<TableState> isFull = state -> state.version() > start.version()
-                && (state.layout().tailBytes() - start.layout().tailBytes() > LEG_TAIL_BYTES
+                && (state.layout().tailBytes() - start.layout().tailBytes() > legBytes
                         || state.files().storedRuns() - start.files().storedRuns() > LEG_STORED_RUNS);
         return new Replay(storage, log, Transitions.byPathOnly(storage), start).unfoldedUntil(head, isFull);
     }

@@ -16,6 +16,7 @@ public record Resources(
         Cache cache,
         Allowance replays,
         Allowance slotsAhead,
+        Allowance restores,
         LocalDisk disk,
         IoScheduler io)
         implements AutoCloseable {
@@ -82,6 +83,7 @@ public record Resources(
                 new Cache(counted - budget, platform),
                 replays,
                 new Allowance("slots read ahead", counted / 10, platform),
+                new Allowance("restores", counted / 6, platform),
                 disk,
                 io);
     }

@@ -40,6 +40,7 @@ public final class TableSeeder {
                         resources.cache(),
                         resources.replays(),
                         resources.slotsAhead(),
+                        resources.restores(),
                         resources.disk(),
                         resources.io()));
         return new TableSeeder(clock, ledger, ledger.create(name, definition));

@@ -7,8 +7,11 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -60,6 +63,22 @@ class RestoreTest {
                 .isEqualTo(cluster.model.at(3).keySet().stream()
                         .filter(path -> !cluster.model.at(1).containsKey(path))
                         .count());
+    }
+
+    @Test
+    void aRestoreCountsItsBitmapsUntilItEnds() {
+        Resources resources = node.resources.resources();
+        long lentBefore = resources.cache().lentBytes();
+        List<Long> meanwhile = new ArrayList<>();
+        node.pauseAt(
+                Kind.CREATE.of("runs/"),
+                () -> meanwhile.addAll(List.of(
+                        resources.restores().usedBytes(), resources.cache().lentBytes() - lentBefore)));
+
+        node.table().restore(1, CommitOptions.NONE);
+
+        assertThat(meanwhile).hasSize(2).allMatch(bytes -> bytes > 0);
+        assertThat(resources.restores().usedBytes()).isZero();
     }
 
     @Test

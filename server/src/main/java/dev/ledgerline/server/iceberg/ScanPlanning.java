@@ -64,7 +64,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
             if (filter.length() > MAX_FILTER_LENGTH) {
                 throw LedgerlineException.tooLarge("The filter is longer than " + MAX_FILTER_LENGTH + " characters.");
             }
-            Table table = ledger.table(name.table());
+            Table table = name.open(ledger, exchange);
             TableInfo newest = table.describe(At.newest());
             Reader reader = Reader.of(exchange, request);
             String columns = PlanTask.spell(SelectedColumns.of(request.path("select"), newest.schema(), reader));
@@ -87,7 +87,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                     .path("plan-task")
                     .asText();
             PlanTask page = PlanTask.fromToken(token);
-            Table table = ledger.table(name.table());
+            Table table = name.open(ledger, exchange);
             send(exchange, table, table.describe(At.newest()), page, "");
         });
     }
