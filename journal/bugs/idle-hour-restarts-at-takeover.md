@@ -18,5 +18,5 @@ merge ends early.
 **Cost** One empty object a minute for an idle merge, which cleanup deletes with its plan. Earlier releases pass over them. Terms
 of under a minute add nothing.
 
-**Tried and failed** Dating the last activity by the clocks of retention worked too, but would have made expiry depend on the
-store's clock, which leases otherwise do not.
+**Tried and failed** Dating the last activity by the clocks of retention made expiry depend on the store's clock too, so the
+script, which moves only the coordinator's, still showed the bug.

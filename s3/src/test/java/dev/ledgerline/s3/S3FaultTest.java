@@ -167,6 +167,7 @@ class S3FaultTest {
             Platform.system().sleep(Duration.ofMillis(reply.length / 800));
             return reply;
         };
+        relay.enforceDeadlines();
         relay.script(slowLink, slowLink, slowLink, slowLink);
 
         assertThat(store.read("slot")).hasSize(4 << 20);

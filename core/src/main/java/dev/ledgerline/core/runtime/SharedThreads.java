@@ -2,21 +2,34 @@ package dev.ledgerline.core.runtime;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One bound on the threads that come and go with the load, since a store that falls silent makes every kind of them pile
  * up at once. Helpers, which their work can do without, get only the first two thirds. Thread-safe.
  */
 final class SharedThreads {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedThreads.class);
+
     private final int most;
+    private final Executor pool;
+    private final AtomicLong refusals = new AtomicLong();
 
     // Guarded by this.
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private int running;
 
     SharedThreads(int most) {
+        this(most, Daemons.POOL);
+    }
+
+    SharedThreads(int most, Executor pool) {
         this.most = most;
+        this.pool = pool;
     }
 
     /** Jobs that find no thread begin later, in order. */
@@ -28,7 +41,14 @@ final class SharedThreads {
             }
             running++;
         }
-        begin(job);
+        startAtOnce(() -> serve(job));
+    }
+
+    /** Outside the bound. If the system refuses a thread, the caller runs the job, since others may be waiting for it. */
+    void startAtOnce(Runnable job) {
+        if (!tryExecute(job)) {
+            job.run();
+        }
     }
 
     boolean tryStart(Runnable helper) {
@@ -38,18 +58,28 @@ final class SharedThreads {
             }
             running++;
         }
-        begin(helper);
-        return true;
+        if (tryExecute(() -> serve(helper))) {
+            return true;
+        }
+        synchronized (this) {
+            running--;
+        }
+        return false;
     }
 
-    private void begin(Runnable job) {
+    private boolean tryExecute(Runnable job) {
         try {
-            Daemons.POOL.execute(() -> serve(job));
-        } catch (RuntimeException | Error notStarted) {
-            synchronized (this) {
-                running--;
+            pool.execute(job);
+            return true;
+        } catch (OutOfMemoryError noThread) {
+            long count = refusals.incrementAndGet();
+            if (Long.bitCount(count) == 1) {
+                LOG.error(
+                        "The system has refused a thread {} times. Raise its limit on threads: {}",
+                        count,
+                        noThread.toString());
             }
-            throw notStarted;
+            return false;
         }
     }
 

@@ -71,7 +71,7 @@ final class SystemPlatform implements Platform {
 
     @Override
     public void startAtOnce(Runnable job) {
-        Daemons.POOL.execute(job);
+        threads.startAtOnce(job);
     }
 
     @Override

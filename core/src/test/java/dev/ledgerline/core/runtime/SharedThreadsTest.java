@@ -21,6 +21,21 @@ class SharedThreadsTest {
     private final CountDownLatch ended = new CountDownLatch(3 * JOBS);
 
     @Test
+    void aJobForWhichTheSystemRefusesAThreadIsStillDoneAndNoPlaceIsLost() {
+        SharedThreads refused = new SharedThreads(1, job -> {
+            throw new OutOfMemoryError("unable to create native thread");
+        });
+        AtomicInteger done = new AtomicInteger();
+
+        assertThat(refused.tryStart(done::incrementAndGet)).isFalse();
+        refused.start(done::incrementAndGet);
+        refused.start(done::incrementAndGet);
+        refused.startAtOnce(done::incrementAndGet);
+
+        assertThat(done).hasValue(3);
+    }
+
+    @Test
     void allKindsOfWorkThatWaitForASilentStoreShareOneBoundAndStillEnd() throws InterruptedException {
         try (Cores cores = Cores.pool(2, JOBS, platform)) {
             Daemons.named("caller", () -> cores.forEachBlocking(JOBS, i -> waitForStore()))
