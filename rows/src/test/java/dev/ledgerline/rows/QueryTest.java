@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.query.OutputFormat;
@@ -17,6 +20,7 @@ import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -136,6 +140,19 @@ class QueryTest {
         assertThat(cluster.append("nulls", print("SELECT NULL AS a, NULL AS b", OutputFormat.CSV))
                         .rows())
                 .isOne();
+    }
+
+    @Test
+    void aPartitionsYearMayHaveAPlus() {
+        cluster.client.create(
+                "far", TableDefinition.of(table("id long; due date").schema(), List.of("due")));
+        String path = "a.parquet";
+        cluster.putParquet("far", path, "SELECT 1::BIGINT AS id");
+        DataFile file =
+                new DataFile(path, cluster.store("far").size(path), 0, Map.of("due", "+12026-12-01"), null, true, null);
+        cluster.client.table("far").commit(Actions.of(List.of(file), List.of()));
+
+        assertThat(cluster.select("SELECT year(due) FROM far")).containsExactly("(12026,)");
     }
 
     @Test

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Makes the refusal of a keyed request last. Its reason may pass, as when a restore brings a removed path back, and a
  * copy that was held up would then land after its sender had deleted the files. Not thread-safe.
  *
- * <p>The receipt is under a hash of the key, the actions and the conditions, so the key is still free for an amended
- * request.
+ * <p>The receipt is under a hash of the key, the conditions and the numbers of actions, so the key is still free for a
+ * request with other conditions.
  */
 final class LastingRefusal {
     /** Those that rest on the table's state. */
@@ -43,7 +43,11 @@ final class LastingRefusal {
         CommitOptions options = request.options();
         byte[] meaning = Json.toBytes(Arrays.asList(
                 request.key(),
-                request.change().digest(),
+                // Not the digest of actions, which changes if the table gains a column that their statistics name.
+                request.change().addCount(),
+                request.change().removeCount(),
+                request.restoredVersion(),
+                request.alteration(),
                 options.version(),
                 options.readVersion(),
                 options.where(),
@@ -100,7 +104,8 @@ final class LastingRefusal {
                 .orElseThrow();
         return new LedgerlineException(
                 code,
-                "This request was refused at version " + earlier.version() + ", and its Idempotency-Key keeps that"
+                "A request like this one was refused at version " + earlier.version()
+                        + ", and their Idempotency-Key keeps that"
                         + " outcome. Nothing was written. To try it anew, give it another key.",
                 null,
                 code == ErrorCode.CONFLICT ? draft.version() : null);

@@ -135,6 +135,16 @@ class OneOutcomeTest {
     }
 
     @Test
+    void aRefusalLastsThoughAColumnOfItsStatisticsHasBeenAdded() {
+        byte[] lines = weighing("a", "2");
+        CommitOptions fourth = KEYED.withVersion(4);
+        assertRefused(ErrorCode.CONFLICT, () -> follower.table().commitLines(lines, lines.length, fourth));
+        addWeight();
+
+        assertRefused(ErrorCode.CONFLICT, () -> follower.table().commitLines(lines, lines.length, fourth));
+    }
+
+    @Test
     void aRefusedRestoreNeverLands() {
         assertRefused(ErrorCode.CONFLICT, () -> follower.table().restore(1, KEYED.withVersion(4)));
         sequencer.append(1);

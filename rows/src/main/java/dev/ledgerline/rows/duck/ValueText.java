@@ -19,6 +19,10 @@ public final class ValueText {
     }
 
     public static String parse(String text, DataType type) {
+        if (type == Primitive.DATE || type == Primitive.TIMESTAMP || type == Primitive.TIMESTAMP_NTZ) {
+            // ISO 8601 and Spark put a plus before a year of five digits, and DuckDB refuses it.
+            return Sql.cast("ltrim(" + text + ", '+')", type);
+        }
         return type == Primitive.BINARY ? "encode(" + text + ")" : Sql.cast(text, type);
     }
 }
