@@ -14,7 +14,8 @@ The launcher's slack hardly grew with the heap, though the threads did.
 markers queue for one. The calls to the store stay bounded by their connections. Below 512 MiB a thread keeps a native buffer of at most 16 KiB,
 and the heap takes 90% of what is left instead of 95%, which pays for the threads that grow with it.
 
-**Test.** `SharedThreadsTest`. The load that showed it, with eight silences, peaked at 236 of 256 MiB.
+**Test.** `SharedThreadsTest`. The load that showed it ran once at each size, on S3, with five to eight silences. It peaked at 236 of 256 MiB,
+365 of 384, 473 of 500, 450 of 512 and 922 of 1,024. With TLS for clients and peers, but not for the store, it peaked at 242 of 256 and 369 of 384.
 
 **Cost.** Below 512 MiB the heap is 5% smaller: 111 MiB at 256, and 86 on S3. There, a read or write of more than 16 KiB allocates its native
 buffer each time. The effect on speed was not measured.

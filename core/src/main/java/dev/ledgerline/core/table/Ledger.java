@@ -10,6 +10,7 @@ import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.memory.Allowance;
+import dev.ledgerline.core.memory.NoRoomException;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.replay.History;
@@ -254,11 +255,19 @@ public final class Ledger implements AutoCloseable {
 
     /** Follows one table's log, which may be the first reading of it. */
     void follow(OpenTable table) {
-        boolean wasLoaded = tables.isLoaded(table.name());
         contact.recheck(table.log().log());
-        table.maintenance().follow();
-        if (!wasLoaded) {
-            tables.remeasure(table);
+        if (tables.isLoaded(table.name())) {
+            table.maintenance().follow();
+            return;
+        }
+        try (Allowance.Share unused = tables.awaitRoomToLoad()) {
+            // Those that were read meanwhile may have closed it.
+            if (tables.peek(table.name()) != null) {
+                table.maintenance().follow();
+                tables.remeasure(table);
+            }
+        } catch (NoRoomException e) {
+            LOG.debug("{} is read later: {}", table.name(), e.detail());
         }
     }
 

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,7 +125,7 @@ final class OpenTables {
      * bounded too, until they close the result.
      */
     Allowance.Share load(String name) {
-        Allowance.Share share = loading.take(LOADING_BYTES);
+        Allowance.Share share = awaitRoomToLoad();
         try {
             OpenTable table = use(name);
             table.log().head().current();
@@ -139,11 +138,9 @@ final class OpenTables {
         }
     }
 
-    /** Runs background work that reads a table in, or reads a closed one, within the same bound as {@link #load}. */
-    <T> T whileLoading(Supplier<T> work) {
-        try (Allowance.Share unused = loading.take(LOADING_BYTES)) {
-            return work.get();
-        }
+    /** To be held by whatever reads a table in, or reads a closed one. */
+    Allowance.Share awaitRoomToLoad() {
+        return loading.take(LOADING_BYTES);
     }
 
     /** For a table that may have grown by much. */

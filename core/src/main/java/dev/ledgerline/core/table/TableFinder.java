@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
@@ -78,7 +79,9 @@ final class TableFinder {
     Summary summarize(String name) {
         OpenTable open = tables.peek(name);
         if (open != null) {
-            return Summary.of(open.log().head().current());
+            try (Allowance.Share unused = tables.isLoaded(name) ? null : tables.awaitRoomToLoad()) {
+                return Summary.of(open.log().head().current());
+            }
         }
         SummaryKey key = new SummaryKey(this, name);
         Summary known = resources.cache().peek(key);
@@ -88,9 +91,12 @@ final class TableFinder {
                         .equals(known.slot < 0 ? List.of() : List.of(known.slot))) {
             return known;
         }
-        Summary found = Summary.of(TableLog.open(root, name, resources).head().probe());
-        resources.cache().put(key, found, SUMMARY_BYTES);
-        return found;
+        try (Allowance.Share unused = tables.awaitRoomToLoad()) {
+            Summary found =
+                    Summary.of(TableLog.open(root, name, resources).head().probe());
+            resources.cache().put(key, found, SUMMARY_BYTES);
+            return found;
+        }
     }
 
     /** Opens the tables that others have created, as far as there is room, if it is time to look. */
