@@ -117,8 +117,9 @@ class RetryTest extends Fakes {
     }
 
     @Test
-    void aTokenRefusedAfterALostReplyLeavesTheOutcomeUnknown() throws IOException {
-        for (ErrorCode code : List.of(ErrorCode.UNAUTHORIZED, ErrorCode.FORBIDDEN)) {
+    void aRefusalThatMayComeBeforeTheKeyLeavesALostReplysOutcomeUnknown() throws IOException {
+        for (ErrorCode code :
+                List.of(ErrorCode.UNAUTHORIZED, ErrorCode.FORBIDDEN, ErrorCode.BAD_REQUEST, ErrorCode.TOO_LARGE)) {
             TableClient lostFirst = table(answering(null, problem(code)));
             TableClient refusedAtOnce = table(answering(problem(code)));
 

@@ -136,8 +136,8 @@ final class Call<T> {
             case BUSY ->
                 race.first().endpoint().refusedAsBusy(Duration.ofMillis(retryAfterMillis + LONGEST_PAUSE_MILLIS));
             case OUTCOME_UNKNOWN -> replyLost = true;
-            // This coordinator wrote nothing, but it did not get far enough to recognise a repeat.
-            case SPILL_CAP_EXCEEDED, UNAUTHORIZED, FORBIDDEN ->
+            // This coordinator wrote nothing, but it may not have got far enough to recognise a repeat.
+            case BAD_REQUEST, TOO_LARGE, SPILL_CAP_EXCEEDED, UNAUTHORIZED, FORBIDDEN, CORRUPT ->
                 throw isInDoubt() ? new LedgerlineException(refusal.code(), refusal.detail(), refusal) : refusal;
             default -> throw refusal;
         }

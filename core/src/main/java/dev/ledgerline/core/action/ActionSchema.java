@@ -47,7 +47,7 @@ public final class ActionSchema {
     private ActionSchema(TableDefinition table, Dialect dialect) {
         this.dialect = dialect;
         this.root = table.root();
-        doubtfulNullCounts = dialect == Dialect.COMMIT ? Set.of() : DeltaNullCounts.doubtful(table);
+        doubtfulNullCounts = dialect.isFromDelta() ? DeltaNullCounts.doubtful(table) : Set.of();
         streams.add(StreamId.NUM_RECORDS);
         columns = group(table.schema(), "");
         List<Column> partitionColumns = new ArrayList<>();
@@ -61,6 +61,11 @@ public final class ActionSchema {
 
     public static ActionSchema of(TableDefinition table) {
         return PREPARED.get(table, definition -> new ActionSchema(definition, Dialect.COMMIT));
+    }
+
+    /** For actions that are only compared with an earlier commit's: see {@link Dialect#REPEAT}. */
+    public static ActionSchema ofRepeat(TableDefinition table) {
+        return new ActionSchema(table, Dialect.REPEAT);
     }
 
     /** For the adds of a Delta Lake log: see {@link Dialect#DELTA_LOG}. */
@@ -102,13 +107,19 @@ public final class ActionSchema {
     /** Who wrote the actions, which decides how their statistics are named and how far they are trusted. */
     enum Dialect {
         COMMIT,
+        /** A commit whose key is known. An earlier release may have accepted spellings that are refused now. */
+        REPEAT,
         /**
          * Columns go by their physical names. Nobody can correct a statistic any more, so one that is malformed, or
          * that some writers get wrong, is left out.
          */
         DELTA_LOG,
         /** Columns go by their names, and statistics are trusted as in {@link #DELTA_LOG}. */
-        IMPORTED
+        IMPORTED;
+
+        boolean isFromDelta() {
+            return this == DELTA_LOG || this == IMPORTED;
+        }
     }
 
     /** The three objects in {@code stats}, in the order of a leaf's slots. */

@@ -22,6 +22,7 @@ final class PartitionParser {
 
     private final ActionSchema.Group partitions;
     private final Slots slots;
+    private final boolean checksSpelling;
     private final Token token = new Token();
     /** Each column's value as JSON, in the order in which they came. */
     private final JsonBuffer values = new JsonBuffer(64);
@@ -33,6 +34,7 @@ final class PartitionParser {
     PartitionParser(ActionSchema schema, Slots slots) {
         this.partitions = schema.partitions;
         this.slots = slots;
+        this.checksSpelling = schema.dialect != ActionSchema.Dialect.REPEAT;
         starts = new int[partitions.columns.length];
         ends = new int[partitions.columns.length];
     }
@@ -93,7 +95,7 @@ final class PartitionParser {
                 Objects.requireNonNull(column.codec)
                         .parse(token, Rounding.EXACT, slots.vector(column.slot), slots.row());
                 PartitionSpelling spelling = PartitionSpelling.of(column.field.type());
-                if (spelling != null) {
+                if (spelling != null && checksSpelling) {
                     spelling.require(CharBuffer.wrap(token.chars, token.start, token.length()));
                 }
             }

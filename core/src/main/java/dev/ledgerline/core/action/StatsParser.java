@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.core.action.ActionSchema.Column;
-import dev.ledgerline.core.action.ActionSchema.Dialect;
 import dev.ledgerline.core.action.ActionSchema.Group;
 import dev.ledgerline.core.action.ActionSchema.Section;
 import dev.ledgerline.core.run.Kind;
@@ -28,7 +27,7 @@ final class StatsParser {
     StatsParser(ActionSchema schema, Slots slots) {
         this.schema = schema;
         this.slots = slots;
-        fromDeltaLog = schema.dialect != Dialect.COMMIT;
+        fromDeltaLog = schema.dialect.isFromDelta();
     }
 
     /** Reads the value that the parser stands on: an object, or a string that holds one. */

@@ -5,7 +5,7 @@ import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
-import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
@@ -56,11 +56,11 @@ final class Commits {
     }
 
     ChangeBuilder newChange(TableState head, CommitOptions options) {
-        return newChange(head, repeats.definitionFor(head, options));
+        return newChange(head, repeats.schemaFor(head, options));
     }
 
-    private ChangeBuilder newChange(TableState state, TableDefinition definition) {
-        return new ChangeBuilder(definition, storage.runs(), state.slot(), storage.resources());
+    private ChangeBuilder newChange(TableState state, ActionSchema schema) {
+        return new ChangeBuilder(schema, storage.runs(), state.slot(), storage.resources());
     }
 
     /** A repeat needs only the digest in the handle, and cleanup may have deleted its runs. */
@@ -95,7 +95,10 @@ final class Commits {
         }
         return Pending.begin(() -> {
                     CommitRequest request = CommitRequest.of(
-                            known.id(), read(known, known.definition(), lines, length), options, storage.platform());
+                            known.id(),
+                            read(known, ActionSchema.of(known.definition()), lines, length),
+                            options,
+                            storage.platform());
                     return send(
                             known,
                             request.readByColumns(known.definition().schema().size()));
@@ -109,8 +112,7 @@ final class Commits {
                         throw e;
                     }
                     TableState newest = table.current();
-                    if (Objects.equals(newest.identity(), known.identity())
-                            && repeats.definitionFor(newest, options).equals(known.definition())) {
+                    if (Objects.equals(newest.identity(), known.identity()) && repeats.find(newest, options) == null) {
                         throw e;
                     }
                     return commitAt(newest, lines, length, options);
@@ -118,12 +120,12 @@ final class Commits {
     }
 
     private CommitResult commitAt(TableState head, byte[] lines, int length, CommitOptions options) {
-        return commit(read(head, repeats.definitionFor(head, options), lines, length), options);
+        return commit(read(head, repeats.schemaFor(head, options), lines, length), options);
     }
 
-    private Change read(TableState state, TableDefinition definition, byte[] lines, int length) {
+    private Change read(TableState state, ActionSchema schema, byte[] lines, int length) {
         Supplier<Change> parse = () -> {
-            try (ChangeBuilder builder = newChange(state, definition)) {
+            try (ChangeBuilder builder = newChange(state, schema)) {
                 builder.feed(lines, 0, length);
                 return builder.finish();
             }

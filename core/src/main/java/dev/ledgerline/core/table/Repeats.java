@@ -6,6 +6,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionDigest;
+import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.action.RowSteps;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.commit.CommitRequest;
@@ -46,12 +47,13 @@ final class Repeats {
                         .findIn(state.layout()));
     }
 
-    /** The columns that actions with this key are to be read by: those of the first copy's version, or the newest. */
-    TableDefinition definitionFor(TableState head, CommitOptions options) {
+    /** How actions with this key are to be read: by the columns of the first copy's version, or by the newest. */
+    ActionSchema schemaFor(TableState head, CommitOptions options) {
         Receipt earlier = find(head, options);
         return earlier == null
-                ? head.definition()
-                : Objects.requireNonNullElse(definitionAt(head, earlier.version()), head.definition());
+                ? ActionSchema.of(head.definition())
+                : ActionSchema.ofRepeat(
+                        Objects.requireNonNullElse(definitionAt(head, earlier.version()), head.definition()));
     }
 
     /** The answer if {@code change} is the earlier one but for statistics of columns that the table has gained. */

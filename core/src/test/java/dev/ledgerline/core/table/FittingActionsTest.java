@@ -10,6 +10,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +59,19 @@ class FittingActionsTest {
 
         assertRefused(ErrorCode.BAD_REQUEST, () -> table.commitHandle(handle, CommitOptions.NONE))
                 .hasMessageContaining("another table");
+    }
+
+    @Test
+    void aRepeatIsKnownInASpellingThatOnlyEarlierReleasesAccepted() {
+        Table table = create("a", "'schema':[{'name':'p','type':'timestamp'}],'partitionBy':['p']");
+        CommitOptions keyed = CommitOptions.NONE.withIdempotencyKey("k");
+        String add = "{'add':{'path':'f','size':1,'partitionValues':{'p':'2026-01-01T08:00%sZ'}}}";
+        byte[] plain = utf8(add.formatted(":00"));
+        byte[] odd = utf8(add.formatted(""));
+        table.commitLines(plain, plain.length, keyed);
+
+        assertThat(table.commitLines(odd, odd.length, keyed).version()).isOne();
+        assertRefused(ErrorCode.BAD_REQUEST, () -> table.commitLines(odd, odd.length, keyed.withIdempotencyKey("new")));
     }
 
     private Table create(String name, String definition) {
