@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -254,6 +255,26 @@ class LogReplayTest {
 
         assertThat(workspace.files()).containsOnlyKeys("kept", "redone");
         assertThat(workspace.importFrom(source).version()).isEqualTo(version);
+    }
+
+    @Test
+    @KnownBug("whole-replay-adds-every-file-again")
+    void aReplayOfTheWholeLogCommitsOnlyTheDifference() throws IOException {
+        commit(1, add("kept", 1));
+        commit(2, add("undone", 1));
+        workspace.importFrom(source);
+        commit(2, add("redone", 1));
+
+        assertThat(workspace.importFrom(source).adds()).isOne();
+    }
+
+    @Test
+    void mendingLeavesNothingToCatchUp() throws IOException {
+        commit(1, add("kept", 1));
+        workspace.importFrom(source);
+        long mended = workspace.mendStatistics(source).version();
+
+        assertThat(workspace.importFrom(source).version()).isEqualTo(mended);
     }
 
     @Test

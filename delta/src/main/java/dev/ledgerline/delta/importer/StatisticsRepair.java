@@ -1,6 +1,7 @@
 package dev.ledgerline.delta.importer;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.action.ActionSchema;
@@ -38,9 +39,11 @@ public final class StatisticsRepair {
                 }
                 Change change = importedFiles(table, view, new Workers(resources).bytesEach());
                 // A table without commits of its own can still catch up afterwards.
-                boolean isFollowing = DeltaImport.lastCommit(table).operation().equals(DeltaImport.OPERATION);
+                CommitInfo last = DeltaImport.lastCommit(table);
+                boolean isFollowing = last.operation().equals(DeltaImport.OPERATION);
                 CommitOptions options = CommitOptions.NONE
                         .withOperation(isFollowing ? DeltaImport.OPERATION : "mend statistics")
+                        .withAuthor(isFollowing ? last.author() : null)
                         .withVersion(view.version() + 1);
                 return new Result(table.commit(change, options), change.addCount());
             });
