@@ -175,6 +175,8 @@ class FailoverTest extends Fakes {
             for (int seconds = 0; seconds < 3; seconds++) {
                 time.passOneSecond();
             }
+            // A limit in real time, such as one left on the socket, must not end it either.
+            Thread.sleep(3000);
             done.countDown();
 
             assertThat(checkpoint.get()).isEqualTo(5);

@@ -54,10 +54,14 @@ final class FaultyRelay implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Queue<Fault> script = new ConcurrentLinkedQueue<>();
     private final List<String> requests = new CopyOnWriteArrayList<>();
+    /** Of each attempt so far. */
+    final List<Long> deadlineMillis = new CopyOnWriteArrayList<>();
+
     private final Semaphore stalls = new Semaphore(0);
     private final ScheduledExecutorService deadlines = new ScheduledThreadPoolExecutor(1) {
         @Override
         public ScheduledFuture<?> schedule(Runnable timeOut, long delay, TimeUnit unit) {
+            deadlineMillis.add(unit.toMillis(delay));
             AtomicBoolean fired = new AtomicBoolean();
             Runnable ifStalled = () -> {
                 if (!fired.get() && stalls.tryAcquire()) {

@@ -48,6 +48,14 @@ class S3FaultTest {
                 .contains("If-None-Match: *")
                 .doesNotContain("Expect");
         assertThat(relay.requests()).noneMatch(head -> head.startsWith("GET"));
+        assertThat(relay.deadlineMillis).isNotEmpty().allMatch(millis -> millis >= 750);
+    }
+
+    @Test
+    void aLargeCreateGetsTimeForItsBytes() {
+        store.create("large", text("x".repeat(1 << 20)));
+
+        assertThat(relay.deadlineMillis).anyMatch(millis -> millis >= 4000);
     }
 
     @Test

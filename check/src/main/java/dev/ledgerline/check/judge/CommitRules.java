@@ -95,7 +95,7 @@ record CommitRules(Case run) {
         } else if (call.answer().status() == 409 && run.covers(version)) {
             boolean landed = proposal.keyed() && !landings.isEmpty();
             run.expect(Promise.EXACTLY_ONCE, !landed, "a repeat of version", landings, "got a conflict:", call);
-            long refusedAt = firstRefusal(call.answer());
+            long refusedAt = proposal.keyed() ? firstRefusal(call.answer()) : version;
             boolean inTime = refusedAt == version
                     || (refusedAt < version && refusedAt >= run.knowledge().before(proposal.time()));
             run.expect(

@@ -102,6 +102,7 @@ final class CommitPromises {
             write.conflicted = true;
             Matcher repeated = REPEATED.matcher(refusal.detail());
             if (repeated.find()) {
+                assertThat(write.options.idempotencyKey()).as(write.name).isNotNull();
                 assertThat(Long.parseLong(repeated.group(1))).isBetween(write.versionWhenSent, current);
                 current = Long.parseLong(repeated.group(1));
             }

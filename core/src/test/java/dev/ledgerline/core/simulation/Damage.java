@@ -11,9 +11,9 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreStep;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Spoils objects that checkpoints and compactions wrote, for as long as there is a way around them. */
@@ -25,7 +25,7 @@ final class Damage {
     private final List<String> rebuildable = new ArrayList<>();
     private final Set<String> spoiled = new HashSet<>();
     private final Set<String> neededByFloor = new HashSet<>();
-    private final Set<Map.Entry<Thread, String>> creating = new HashSet<>();
+    private final Set<List<Object>> creating = new HashSet<>();
     private long createdSlot;
 
     Damage(World world) {
@@ -56,7 +56,7 @@ final class Damage {
 
     /** A cleaner syncs a root, and then checks it. Damage after that is damage to the only copy. */
     void see(StoreStep step) {
-        Map.Entry<Thread, String> call = Map.entry(Thread.currentThread(), step.name());
+        List<Object> call = Arrays.asList(world.scheduler.current(), step.name());
         if (!step.name().startsWith(Truth.FOLDER + "checkpoints/")) {
             return;
         } else if (step.kind() == StoreStep.Kind.CREATE) {
