@@ -256,7 +256,7 @@ final class CheckpointPipeline {
     }
 
     /** Gives up all that the log has not adopted. The others still get their roots, since their tails are gone. */
-    private void abandon() {
+    void abandon() {
         newest = null;
         adopting.waiting.clear();
         List<Runnable> endings = Stream.concat(

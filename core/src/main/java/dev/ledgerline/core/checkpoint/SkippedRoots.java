@@ -6,6 +6,7 @@ import dev.ledgerline.core.store.CorruptException;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,7 @@ final class SkippedRoots {
     private final TableLog table;
     private final LongSupplier maxTailBytes;
     private final Queue<Skipped> waiting = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger writers = new AtomicInteger();
 
     private record Skipped(long createdSlot, long version) {}
 
@@ -39,18 +41,31 @@ final class SkippedRoots {
     /** Returns whether there was one. One that fails is not tried again, since reads only take longer without it. */
     boolean writeOldest() {
         Skipped next = waiting.poll();
+        if (next == null) {
+            return false;
+        }
+        writers.incrementAndGet();
+        try {
+            writeIfWanted(next);
+            return true;
+        } finally {
+            writers.decrementAndGet();
+        }
+    }
+
+    boolean isWriting() {
+        return writers.get() > 0;
+    }
+
+    private void writeIfWanted(Skipped next) {
         TableState head = table.head().peek();
-        if (next != null
-                && head.exists()
-                && head.createdSlot() == next.createdSlot()
-                && next.version() >= head.oldestVersion()) {
+        if (head.exists() && head.createdSlot() == next.createdSlot() && next.version() >= head.oldestVersion()) {
             try {
                 write(table.history().replayTo(head, next.version(), Set.of()), head);
             } catch (CorruptException e) {
                 LOG.warn("{} Passing over a checkpoint of {}.", e.detail(), table.name());
             }
         }
-        return next != null;
     }
 
     private void write(TableState state, TableState head) {

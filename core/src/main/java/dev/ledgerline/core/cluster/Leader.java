@@ -54,7 +54,7 @@ public final class Leader {
 
     /** Returns the id of the table that {@code key} has dropped, now or before. */
     String drop(String key, String id, @Nullable Long version) {
-        return once(key, id, draft -> {
+        String dropped = once(key, id, draft -> {
             table.requireSame(draft, id);
             if (version != null && version != draft.version()) {
                 throw LedgerlineException.conflict(
@@ -64,6 +64,10 @@ public final class Leader {
             }
             return List.of(new Entry.Dropped(key));
         });
+        if (!table.head().peek().exists()) {
+            jobs.endAfterDrop(table);
+        }
+        return dropped;
     }
 
     private String once(String key, String id, Proposal write) {

@@ -65,7 +65,7 @@ public final class Maintenance implements AutoCloseable {
                 kind("follow", 8, FOLLOW_EVERY, this::follow),
                 every("watch", 8, Duration.ofMillis(250), TableMaintenance::watch),
                 every("tend", 2, Duration.ofMillis(500), TableMaintenance::tend),
-                every("clean", 2, Duration.ofSeconds(1), TableMaintenance::clean));
+                every("clean", 2, Duration.ofSeconds(1), TableMaintenance::cleanUnlessJustDropped));
     }
 
     public static Maintenance start(Ledger ledger) {

@@ -33,6 +33,7 @@ final class TableMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(TableMaintenance.class);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
     private static final Duration CHECK_ROOT_EVERY = Duration.ofSeconds(30);
+    private static final Duration REST_AFTER_DROP = Duration.ofSeconds(10);
 
     private final Store root;
     private final TableLog table;
@@ -123,6 +124,13 @@ final class TableMaintenance {
                 throw e;
             }
         });
+    }
+
+    /** Cleanup writes a root for a dropped table, and right after the drop is when people remove its folder. */
+    void cleanUnlessJustDropped() {
+        if (table.head().peek().exists() || table.head().sinceLastMove().compareTo(REST_AFTER_DROP) >= 0) {
+            clean();
+        }
     }
 
     void clean() {
