@@ -8,7 +8,7 @@ Fixed. Listed as rows/07. Breaks W3.
 
 **Cause.** Only the parser's own detection removed a mark, and a repeated header had to be equal letter for letter.
 
-**Fix.** A named encoding drops its mark and refuses another's. A repeated header is known as names are, with or without a mark. The header in another order, another row that starts with a mark, and a doubtful repeat in a single column of text are refused.
+**Fix.** A named encoding drops its mark and refuses another's. A repeated header is known after a mark too. The header in another order, another row that starts with a mark, and a doubtful repeat in a single column of text are refused.
 
 **Test.** `WholeFileTest`.
 

@@ -8,8 +8,8 @@ Fixed. Listed as leads-rows/03. Breaks W1.
 
 **Cause.** `GZIPInputStream` takes any fault in a later header for the end.
 
-**Fix.** Commons Compress reads the members, and refuses anything after one that is not another.
+**Fix.** Commons Compress reads the members, and refuses anything after one that is neither another nor zeros up to the end.
 
 **Test.** `WholeFileTest.aGzipFileIsReadToItsLastMemberOrRefused`.
 
-**Cost.** Four more jars for the row commands. Padding after the last member is refused too.
+**Cost.** Four more jars for the row commands.

@@ -8,7 +8,7 @@ Fixed. Listed as leads-rows/04. Breaks W2.
 
 **Cause.** CSV's quoting was applied to a writer that quotes nothing.
 
-**Fix.** Between tabs or bars, a cell with a line break and a whole row's separators is refused.
+**Fix.** Between tabs or bars, a cell with a line break and a whole row's separators is refused, unless those are all tabs that indent its lines.
 
 **Test.** `WholeFileTest.aRowThatMayBeMisplacedIsRefused`.
 

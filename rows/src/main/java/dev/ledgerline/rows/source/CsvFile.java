@@ -15,12 +15,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Separated values under a header. An empty field is a missing value. */
 final class CsvFile extends TextFile {
     private static final int SAMPLE_ROWS = 50;
     private static final int UNNAMED = -1;
+
+    /** Tabs that start a line of a cell, as in a letter or a stack trace, follow no value of another row. */
+    private static final Pattern INDENT = Pattern.compile("[\r\n]\t+");
+
     private static final CsvFactory FORMAT = CsvFactory.builder()
             .enable(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL)
             .build();
@@ -56,9 +61,10 @@ final class CsvFile extends TextFile {
                 titleRows += CsvLayout.filled(row) > 0 ? 1 : 0;
             }
             nextRow(parser, row);
-            int[] columns = columns(row, cells);
+            List<@Nullable String> names = new ArrayList<>(row);
+            int[] columns = columns(names, cells);
             while (nextRow(parser, row)) {
-                if (!isEmpty(row, columns.length) && !header.isRepeatedBy(row)) {
+                if (!isEmpty(row, columns.length) && !header.isRepeatedBy(row, names)) {
                     requireNoSwallowedRow(row, layout.separator());
                     pass(row, columns, blank, cells);
                 }
@@ -75,7 +81,8 @@ final class CsvFile extends TextFile {
             if (field != null
                     && field.indexOf(separator) >= 0
                     && (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
-                    && field.chars().filter(letter -> letter == separator).count() >= row.size() - 1) {
+                    && field.chars().filter(letter -> letter == separator).count() >= row.size() - 1
+                    && INDENT.matcher(field).replaceAll("").indexOf(separator) >= 0) {
                 throw new BadValue("a cell opens with a quotation mark that closes on a later line, and seems to hold"
                         + " other rows. If the mark is text, quote the cell and double the mark. Otherwise save the"
                         + " file with commas.");

@@ -70,8 +70,12 @@ final class CsvHeader {
         return filled > 1 || named == 1 || ++loneTitles > MOST_LONE_TITLES;
     }
 
-    /** Whether a row repeats the header, as in files that were joined end to end. Each of those may have its mark. */
-    boolean isRepeatedBy(List<@Nullable String> row) {
+    /**
+     * Whether a row repeats the header, as in files that were joined end to end. Each of those may have its mark.
+     *
+     * @param header as the parser of the row read it
+     */
+    boolean isRepeatedBy(List<@Nullable String> row, List<@Nullable String> header) {
         String first = row.get(0);
         boolean marked = first != null && first.startsWith(MARK);
         if (!marked && !nameSet.contains(nameOf(first))) {
@@ -79,7 +83,7 @@ final class CsvHeader {
         }
         List<String> others = namesIn(row);
         if (others.equals(names)) {
-            if (named == 1 && !marked && isText(0)) {
+            if (!marked && (row.equals(header) ? named == 1 && isText(0) : mayBeValues(row))) {
                 throw new BadValue("this row may be a value or a repeat of the header. Remove it, or give it as JSON.");
             }
             return true;
@@ -92,6 +96,16 @@ final class CsvHeader {
                     + " Give each file separately.");
         }
         return false;
+    }
+
+    private boolean mayBeValues(List<@Nullable String> row) {
+        for (int i = 0; i < names.size(); i++) {
+            String cell = row.get(i);
+            if (cell != null && columns.get(i).isPresent() && !fits(cell, i)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean isText(int position) {

@@ -12,8 +12,9 @@ import java.util.stream.Collectors;
 
 /** Chooses the columns of a new table: their names from the first text file, and their types from every row of all. */
 final class SchemaGuess implements Cells {
-    private static final Pattern NAME_OF_A_DATE = Pattern.compile(
-            "(?i:(?<![a-z])(date|datetime|timestamp|birthday|dob|eta)(?![a-z])|^day$|[_ ](at|on|day)$)|[a-z](Date|At)$");
+    private static final Pattern NAME_OF_A_DATE =
+            Pattern.compile("(?i:(?<![a-z])(date|datetime|timestamp|birthday|dob|eta)(?![a-z])|^day$"
+                    + "|[_ ](at|on)$|(?<!(?<![a-z])per)[_ ]day$)|[a-z](Date|At)$");
 
     private final NumberText numbers;
     private final TimeText times;

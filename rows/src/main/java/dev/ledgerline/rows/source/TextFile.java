@@ -69,8 +69,10 @@ abstract class TextFile {
         try {
             if (path.toString().toLowerCase(Locale.ROOT).endsWith(".gz")) {
                 // The JDK's reader takes any fault in a later member's header for the end of the file.
+                InputStream members = bytes;
                 bytes = GzipCompressorInputStream.builder()
-                        .setInputStream(bytes)
+                        .setInputStream(members)
+                        .setOnMemberEnd(member -> skipPadding(members))
                         .setDecompressConcatenated(true)
                         .get();
             }
@@ -79,6 +81,22 @@ abstract class TextFile {
         } catch (IOException | BadValue e) {
             bytes.close();
             throw e;
+        }
+    }
+
+    /** Block devices and archives fill a file's last block with zeros. */
+    private static void skipPadding(InputStream members) throws IOException {
+        members.mark(1);
+        int next = members.read();
+        if (next != 0) {
+            members.reset();
+            return;
+        }
+        while (next == 0) {
+            next = members.read();
+        }
+        if (next > 0) {
+            throw new IOException("Unexpected data after the zeros that follow a .gz stream.");
         }
     }
 

@@ -94,7 +94,7 @@ final class TextValues {
         if (type == Primitive.TIMESTAMP) {
             return local.minusSeconds(offsetSeconds);
         }
-        if (offsetSeconds != 0) {
+        if (offsetSeconds != 0 && (type != Primitive.DATE || moment.hasClock())) {
             throw BadValue.of(text, "has a time zone offset, which the type " + type + " would lose.");
         }
         if (type == Primitive.DATE && !local.toLocalTime().equals(LocalTime.MIDNIGHT)) {

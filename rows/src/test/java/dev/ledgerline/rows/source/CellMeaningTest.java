@@ -52,6 +52,7 @@ class CellMeaningTest {
             a timestamp        | a~Wed Jul 01 12:00:00 MST 2026 | EEE MMM dd HH:mm:ss zzz yyyy | ('2026-07-01 19:00:00+00',)
             a timestamp        | a~01/07/2026 12:00 GMT       | dd/MM/yyyy HH:mm z | ('2026-07-01 12:00:00+00',)
             a timestamp        | a~01/07/2026 +02:00          | dd/MM/yyyy XXX | ('2026-06-30 22:00:00+00',)
+            a date             | a~2026-12-01+01:00           | yyyy-MM-ddXXX | (2026-12-01,)
             a timestamp        | a~2026120108                 | yyyyMMddHH | ('2026-12-01 08:00:00+00',)
             a date             | a~31/12/26                   | dd/MM/yy | (2026-12-31,)
             a date; b date     | a,b~31/12/99,1/1/49          | dd/MM/yy{1950} | (1999-12-31, 2049-01-01)
@@ -116,6 +117,7 @@ class CellMeaningTest {
             a,b~12E3,1e3~12,7                | a string; b double
             a,b~+47,+1.5~49,-2               | a string; b double
             a,b~1E+00,1E+99999999999~2,3     | a double; b string
+            id,sold_per_day~7,41000          | id long; sold_per_day long
             day,update~7,46357               | day long; update long
             a;b~1,5;1.5E+11~2;0.5            | a double; b double
             {"a":12E3,"b":null}~{"b":true}   | a double; b boolean
@@ -131,6 +133,8 @@ class CellMeaningTest {
             id,kg~1,NA               | --null
             kg~90 kg~1000 kg         | line 2: in the column 'kg', '90 kg' has a unit
             fee~$9.50                | has a unit
+            id,ship_day~1,46357      | dates that a spreadsheet saved as numbers
+            en,de~yes,ja~EN,DE       | a value or a repeat of the header
             id,Ship Date~1,46357     | dates that a spreadsheet saved as numbers
             id~7~1.23457E+11         | may have lost digits
             {"id":1,"kg":null}       | no value that shows the type of 'kg'

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every row of a file is read, and nothing else. In the tables, ~ starts a line, → is a tab and ^ a byte order mark. */
 class WholeFileTest {
@@ -39,6 +40,8 @@ class WholeFileTest {
             a string; b string | ^a,b~1,x~^a,b~2,y
             a string; b string | ^"a","b"~1,x~^"A","B"~2,y
             a string; b string | a→b~1→"x"~2→y
+            a string; b string | a, b~1, x~a, b~2, y
+            a long; b string   | a,b~1,x~A,B~2,y
             """)
     void titlesAndRepeatedHeadersAreSkipped(String columns, String text) throws IOException {
         assertThat(read(columns, file(text), TextOptions.DEFAULTS)).containsExactly("(1, x)", "(2, y)");
@@ -55,6 +58,9 @@ class WholeFileTest {
             a string; b string               | A,~B,~C,~D,~E,~a,b       | above the header
             a string; b string               | a,b~1,x~b,a~y,2          | the header in another order
             a string; b string               | a,b~1,x~^2,y             | starts with a byte order mark
+            a string; b string               | a,b~1,x~A,B~2,y          | line 3: this row may be a value
+            a_b string; c string             | a_b,c~1,x~a b,c          | line 3: this row may be a value
+            a long; b string; c long         | a→b→c~1→"Big→1~→7"→1     | seems to hold other rows
             a string                         | a~x~a~y                  | a value or a repeat of the header
             a long; b string; c long         | a→b→c~1→"Big→1~2→7"→1    | line 2: a cell opens with a quotation mark
             a long; b string                 | a→b~1→"~2→nut~3→"        | seems to hold other rows
@@ -90,6 +96,26 @@ class WholeFileTest {
         }
         whole[second] = 0;
         assertThatThrownBy(() -> readGzip(whole)).isInstanceOf(LedgerlineException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 512, 100_000})
+    void zerosMayEndAGzipFileButHideNoMember(int zeros) throws IOException {
+        ByteArrayOutputStream members = new ByteArrayOutputStream();
+        gzip("a\n1\n", members);
+        members.write(new byte[zeros]);
+        assertThat(readGzip(members.toByteArray())).containsExactly("(1,)");
+
+        gzip("2\n", members);
+        assertThatThrownBy(() -> readGzip(members.toByteArray())).hasMessageContaining("Unexpected data");
+    }
+
+    @Test
+    void aQuotedCellBetweenTabsMayHaveIndentedLines() throws IOException {
+        assertThat(read("a long; b string", file("a→b~1→\"Dear Sir,~→thanks\""), TextOptions.DEFAULTS))
+                .singleElement()
+                .asString()
+                .contains("Dear Sir,\n\tthanks");
     }
 
     private static void gzip(String text, ByteArrayOutputStream into) throws IOException {
