@@ -14,4 +14,4 @@ Open, but for a far shorter time. Listed as known bug 4. Breaks K7 and K8.
 
 **Test.** `StoreDatesTest`: `aNewFileUnderADeadFilesNameIsLeftForItsCommit` and `anImportedFileIsNotReportedAsDeleted`. `soIsOneThatIsStoredWhileVacuumDeletesThatName` is expected to fail.
 
-**Cost.** On S3, one more request for each dead file, where there was one for a thousand, and two for one that is absent. A dead file whose date is changed after its removal, by `touch` or by copying it alone, is left and forgotten.
+**Cost.** On S3, one more request for each dead file, where there was one for a thousand, and two for one that is absent. A dead file whose date is changed after its removal, by `touch` or by copying it alone, is left, and named in a warning ([more](copied-dead-files-are-left.md)).

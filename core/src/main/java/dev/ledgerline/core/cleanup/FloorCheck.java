@@ -35,6 +35,10 @@ final class FloorCheck {
 
     /** @throws CorruptException if the newest version has the damage too, so that it is repaired */
     boolean isSound(RootName root) {
+        if (root.createdSlot() == head.createdSlot() && table.versions().lacksRetained(head)) {
+            // Such a floor would pass the lost versions off as expired.
+            return false;
+        }
         // Its writer may have crashed before the root was synced.
         table.roots().makeDurable(root);
         try {

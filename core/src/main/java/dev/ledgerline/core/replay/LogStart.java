@@ -45,9 +45,20 @@ final class LogStart {
                 .announced(new Cleanup(logged.horizonSlot(), root.slot(), root.version(), logged.thinnedVersion())));
     }
 
+    /** Whether the log has been found to begin after a version that had not expired by {@code cutoffMillis}. */
+    boolean isTooLate(TableState head, long cutoffMillis) {
+        TableState kept = applyTo(head);
+        return kept.firstSlot() > head.firstSlot()
+                && !wasReplacedBefore(cutoffMillis, kept.firstSlot(), kept.upkeep().cleanup().floorVersion(), head);
+    }
+
+    void forget() {
+        found.set(null);
+    }
+
     /**
-     * Moves up to the first root from {@code lostSlot} on, if all before it has expired by {@code cutoffMillis} or has
-     * been cleaned up. Any other loss is damage, and stays so.
+     * Moves up to the first root from {@code lostSlot} on, if all before it has expired by {@code cutoffMillis} or
+     * looks cleaned up, as under a shorter retention. Any other loss is damage, and stays so.
      */
     void movePast(long lostSlot, TableState head, long cutoffMillis) {
         long firstSlot = applyTo(head).firstSlot();
@@ -64,7 +75,7 @@ final class LogStart {
                         .filter(root -> root.slot() > lostSlot)
                         .flatMap(root -> read(root).stream())
                         .takeWhile(root -> root.timeMillis() < cutoffMillis)
-                        .filter(root -> wasReplacedBefore(cutoffMillis, root, head))
+                        .filter(root -> wasReplacedBefore(cutoffMillis, root.slot(), root.version(), head))
                         .map(RootName::of)
                         .findFirst());
         start.filter(root -> root.slot() > firstSlot).ifPresent(root -> {
@@ -87,9 +98,9 @@ final class LogStart {
         }
     }
 
-    private boolean wasReplacedBefore(long cutoffMillis, TableState root, TableState head) {
+    private boolean wasReplacedBefore(long cutoffMillis, long slot, long version, TableState head) {
         try {
-            long next = log.search(root.slot(), head.slot(), Slot::version, root.version() + 1);
+            long next = log.search(slot, head.slot(), Slot::version, version + 1);
             return next <= head.slot() && log.require(next).timeMillis() < cutoffMillis;
         } catch (CorruptException e) {
             return false;

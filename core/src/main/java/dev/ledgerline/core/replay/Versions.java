@@ -50,6 +50,23 @@ public final class Versions {
         return start.applyTo(head);
     }
 
+    /** Whether the log has been found to lack its first versions, although not all of them have expired. */
+    public boolean lacksRetained(TableState head) {
+        return head.exists() && start.isTooLate(head, cutoffMillis(head));
+    }
+
+    /** {@code head} with the floor from which its log ought to be whole. */
+    public TableState owed(TableState head) {
+        return lacksRetained(head) ? head : kept(head);
+    }
+
+    /** Takes note that every slot from the floor of {@code checked} on is stored, so lost ones have been put back. */
+    public void foundWhole(TableState checked) {
+        if (kept(checked).firstSlot() > checked.firstSlot()) {
+            start.forget();
+        }
+    }
+
     /** Has the log begin after the object of {@code loss}, if that is a slot which no retained version needs. */
     public void giveUpIfUnneeded(CorruptException loss, TableState head) {
         Matcher slot = SLOT_NAME.matcher(loss.objectName());
@@ -60,7 +77,7 @@ public final class Versions {
 
     /** A version expires when it has been out of date for the whole retention period. The newest never does. */
     public void requireRetained(TableState head, long version) {
-        requireReplayable(kept(head), version);
+        requireKept(head, version);
         if (version < head.version() && hasExpired(head, version)) {
             throw expired("Version " + version, head);
         }
@@ -70,6 +87,14 @@ public final class Versions {
     public void requireRetained(TableState head, TableState state) {
         if (state.version() < head.version() && state.timeMillis() < cutoffMillis(head)) {
             requireRetained(head, state.version());
+        }
+    }
+
+    /** Like {@link #requireReplayable}, from where the log really begins. */
+    public void requireKept(TableState head, long version) {
+        requireReplayable(head, version);
+        if (version < kept(head).oldestVersion()) {
+            throw gone("Version " + version, head);
         }
     }
 
@@ -119,11 +144,15 @@ public final class Versions {
 
     /** Whether the store's date of {@code version} is later than its own, and not yet {@code period} ago. */
     public boolean cameLateWithin(Duration period, TableState head, long version) {
+        return lateMillis(head, version) >= clock.earliestMillis() - period.toMillis();
+    }
+
+    /** The store's date of {@code version}, if that is still known and later than its own. Else long ago. */
+    public long lateMillis(TableState head, long version) {
         try {
-            return version >= Math.max(1, kept(head).oldestVersion())
-                    && storedMillis(head, version) >= clock.earliestMillis() - period.toMillis();
+            return version >= Math.max(1, kept(head).oldestVersion()) ? storedMillis(head, version) : Long.MIN_VALUE;
         } catch (CorruptException lost) {
-            return false;
+            return Long.MIN_VALUE;
         }
     }
 
@@ -148,7 +177,7 @@ public final class Versions {
             return version;
         }
         throw kept(head).firstSlot() > head.createdSlot()
-                ? expired("The table as of " + time, head)
+                ? gone("The table as of " + time, head)
                 : LedgerlineException.notFound("The table did not exist at " + time + ".");
     }
 
@@ -157,7 +186,7 @@ public final class Versions {
         TableState kept = kept(head);
         if (kept.firstSlot() > head.firstSlot()
                 && version <= kept.upkeep().cleanup().floorVersion()) {
-            throw expired("Version " + version, head);
+            throw gone("Version " + version, head);
         }
         return log.require(log.search(kept.firstSlot(), head.slot(), Slot::version, version));
     }
@@ -213,6 +242,16 @@ public final class Versions {
 
     private long cutoffMillis(TableState head) {
         return clock.earliestMillis() - head.definition().retention().toMillis();
+    }
+
+    /** For what lies before the place where the log begins. */
+    private LedgerlineException gone(String what, TableState head) {
+        return lacksRetained(head)
+                ? new LedgerlineException(
+                        ErrorCode.CORRUPT,
+                        what + " cannot be read: the log lacks slots before " + Log.nameOf(kept(head).firstSlot())
+                                + " that are within the table's retention. Run verify, which names them.")
+                : expired(what, head);
     }
 
     public static LedgerlineException expired(String what, TableState head) {

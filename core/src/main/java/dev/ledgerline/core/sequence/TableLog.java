@@ -108,7 +108,7 @@ public record TableLog(
 
     /** Runs {@code work} on that state, whose memory stays counted meanwhile. */
     public <T> T at(TableState newest, long version, Function<TableState, T> work) {
-        Versions.requireReplayable(versions.kept(newest), version);
+        versions.requireKept(newest, version);
         return version == newest.version() ? work.apply(newest) : history.at(newest, version, work);
     }
 

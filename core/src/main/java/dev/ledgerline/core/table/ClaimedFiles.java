@@ -2,6 +2,7 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.replay.StoreDates;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Names;
@@ -9,26 +10,35 @@ import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the files that were removed from others that have their names: one that was stored after the removal is some
  * writer's, who has yet to commit it. Thread-safe.
  */
 final class ClaimedFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(ClaimedFiles.class);
+
+    private final String name;
     private final Storage storage;
     private final Store dataFiles;
     private final boolean hasRoot;
     private final long latestMillis;
 
     /** @param records those of the removals; none if they are no longer known */
-    ClaimedFiles(Storage storage, Store dataFiles, TableState state, List<DatedRun> records) {
-        this.storage = storage;
+    ClaimedFiles(TableLog table, Store dataFiles, TableState state, List<DatedRun> records) {
+        this.storage = table.storage();
+        this.name = table.name();
         this.dataFiles = dataFiles;
         this.hasRoot = state.definition().root() != null;
         long removedMillis =
                 records.stream().mapToLong(DatedRun::newestMillis).max().orElse(state.timeMillis());
+        // A removal reaches the store after its date if its writer stood still, or a copy brings it.
+        long arrivedMillis = table.versions()
+                .lateMillis(state, records.stream().mapToLong(DatedRun::newestVersion).max().orElse(0));
         this.latestMillis = new StoreDates(storage.store()).reachBackTo(removedMillis)
-                ? removedMillis + StoreDates.RESOLUTION_MILLIS
+                ? Math.max(removedMillis, arrivedMillis) + StoreDates.RESOLUTION_MILLIS
                 : Long.MAX_VALUE;
     }
 
@@ -49,9 +59,15 @@ final class ClaimedFiles {
             return true;
         }
         OptionalLong storedMillis = dataFiles.storedMillis(path);
+        if (storedMillis.isPresent() && storedMillis.getAsLong() > latestMillis) {
+            LOG.warn(
+                    "Vacuum leaves {} in table {}, since it was stored after its removal. Delete it by hand unless a"
+                            + " writer is to commit it.",
+                    path.replaceAll("\\p{Cntrl}", "?"),
+                    name);
+            return false;
+        }
         // An imported file lies under the root, and must not be reported as deleted.
-        return storedMillis.isPresent()
-                ? storedMillis.getAsLong() <= latestMillis
-                : !hasRoot || dataFiles.size(path) >= 0;
+        return storedMillis.isPresent() || !hasRoot || dataFiles.size(path) >= 0;
     }
 }

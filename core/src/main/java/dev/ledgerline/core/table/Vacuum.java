@@ -127,7 +127,7 @@ public final class Vacuum {
                         finish(
                                 left.ref(),
                                 deadFiles.unknownAmong(List.of(left.ref()), state),
-                                new ClaimedFiles(storage, dataFiles, state, List.of()));
+                                new ClaimedFiles(table, dataFiles, state, List.of()));
                     }
                 }
             }
@@ -173,7 +173,7 @@ public final class Vacuum {
                         consumed,
                         state.files(),
                         left.stream().filter(run -> !consumed.contains(run)).toList());
-                ClaimedFiles removed = new ClaimedFiles(storage, dataFiles, state, consumed);
+                ClaimedFiles removed = new ClaimedFiles(table, dataFiles, state, consumed);
                 if (dryRun) {
                     delete(dead, removed);
                 } else {

@@ -57,14 +57,17 @@ final class Verifier {
     static VerifyReport verify(TableLog table) {
         for (int attempt = 0; attempt < ATTEMPTS; ) {
             TableState logged = table.current();
-            TableState head = table.versions().kept(logged);
+            TableState head = table.versions().owed(logged);
             long startSlot = head.slot() - ((head.slot() - head.firstSlot()) >> attempt);
             VerifyReport report;
             try (Spill spill = table.storage().resources().disk().newSpill()) {
                 report = new Verifier(table, spill).run(head, startSlot);
             }
+            if (report.problems().isEmpty() && startSlot == head.firstSlot()) {
+                table.versions().foundWhole(head);
+            }
             TableState now = table.current();
-            if (report.problems().isEmpty() || table.versions().kept(now).firstSlot() == head.firstSlot()) {
+            if (report.problems().isEmpty() || table.versions().owed(now).firstSlot() == head.firstSlot()) {
                 return report;
             }
             attempt += now.firstSlot() == logged.firstSlot() ? 0 : 1;

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -10,6 +11,7 @@ import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.store.MemoryStore;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -63,6 +65,10 @@ class PointInTimeTest {
 
     private void assertWhole(Point point) {
         assertThat(fixture.table().verify().problems()).isEmpty();
+        assertReadable(point);
+    }
+
+    private void assertReadable(Point point) {
         fixture.restart();
         assertThat(fixture.table().history(Long.MAX_VALUE, 1).get(0).version()).isEqualTo(point.version);
         fixture.restart();
@@ -94,7 +100,7 @@ class PointInTimeTest {
     }
 
     @Test
-    void soDoesOneFromBeforeTheRetentionWasShortened() {
+    void oneFromBeforeTheRetentionWasShortenedWorksAndIsSoundOnceItIsShortenedAgain() {
         fixture.table().alter(new TableChange(List.of(), Duration.ofDays(7)));
         fixture.model.apply(new Model.Edit(Map.of(), Set.of()));
         live(45);
@@ -103,7 +109,35 @@ class PointInTimeTest {
         idle(10);
         setBackTo(point);
 
-        assertWhole(point);
+        assertReadable(point);
+        assertThat(fixture.table().verify().problems()).isNotEmpty();
+
+        fixture.table().alter(new TableChange(List.of(), RETENTION));
+        assertThat(fixture.table().verify().problems()).isEmpty();
+    }
+
+    @Test
+    void lostFirstSlotsWithinTheRetentionAreDamageUntilTheyArePutBack() {
+        live(5);
+        Point point = now();
+        List<String> lost = fixture.objects("log/").stream()
+                .sorted()
+                .skip(1)
+                .limit(Log.MAX_IN_FLIGHT + 12)
+                .toList();
+        fixture.store.delete(lost);
+        fixture.restart();
+
+        assertThat(fixture.table().verify().problems()).anyMatch(problem -> problem.contains(Log.nameOf(1)));
+        assertRefused(ErrorCode.CORRUPT, () -> fixture.table().commitAt(1));
+        assertRefused(ErrorCode.CORRUPT, () -> fixture.filesAt(1));
+        fixture.table().checkpoint(false);
+        idle(5);
+        assertThat(fixture.objects("floor/")).isEmpty();
+
+        lost.forEach(name -> fixture.store.create(name, ByteBuffer.wrap(requireNonNull(point.objects.read(name)))));
+        assertThat(fixture.table().verify().problems()).isEmpty();
+        assertThat(fixture.table().commitAt(1).info().version()).isOne();
     }
 
     @Test

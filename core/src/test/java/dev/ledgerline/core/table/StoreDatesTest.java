@@ -74,6 +74,32 @@ class StoreDatesTest {
         assertThat(vacuum()).isOne();
     }
 
+    /** The removal reaches the store long after its date and the log's first slot. */
+    private void removeAsASecondPassBringsIt() {
+        node.pauseAt(Kind.CREATE.of("log/"), () -> cluster.clock.advance(LONGER));
+        node.commit(Edit.remove("file-1"));
+    }
+
+    @Test
+    void aDeadFileThatIsCopiedWithItsRemovalIsDeleted() {
+        removeAsASecondPassBringsIt();
+        storeAgain("file-1");
+        cluster.clock.advance(LONGER);
+
+        assertThat(vacuum()).isOne();
+    }
+
+    @Test
+    @KnownBug("copied-dead-files-are-left")
+    void soIsOneThatIsCopiedAfterItsRemoval() {
+        removeAsASecondPassBringsIt();
+        cluster.clock.advance(Duration.ofMinutes(1));
+        storeAgain("file-1");
+        cluster.clock.advance(LONGER);
+
+        assertThat(vacuum()).isOne();
+    }
+
     @Test
     void aNewFileUnderADeadFilesNameIsLeftForItsCommit() {
         node.commit(Edit.remove("file-1"));
