@@ -49,7 +49,8 @@ final class LogStart {
     boolean isTooLate(TableState head, long cutoffMillis) {
         TableState kept = applyTo(head);
         return kept.firstSlot() > head.firstSlot()
-                && !wasReplacedBefore(cutoffMillis, kept.firstSlot(), kept.upkeep().cleanup().floorVersion(), head);
+                && !wasReplacedBefore(
+                        cutoffMillis, kept.firstSlot(), kept.upkeep().cleanup().floorVersion(), head);
     }
 
     void forget() {

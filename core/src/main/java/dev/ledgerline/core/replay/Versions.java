@@ -249,7 +249,8 @@ public final class Versions {
         return lacksRetained(head)
                 ? new LedgerlineException(
                         ErrorCode.CORRUPT,
-                        what + " cannot be read: the log lacks slots before " + Log.nameOf(kept(head).firstSlot())
+                        what + " cannot be read: the log lacks slots before "
+                                + Log.nameOf(kept(head).firstSlot())
                                 + " that are within the table's retention. Run verify, which names them.")
                 : expired(what, head);
     }

@@ -36,7 +36,12 @@ final class ClaimedFiles {
                 records.stream().mapToLong(DatedRun::newestMillis).max().orElse(state.timeMillis());
         // A removal reaches the store after its date if its writer stood still, or a copy brings it.
         long arrivedMillis = table.versions()
-                .lateMillis(state, records.stream().mapToLong(DatedRun::newestVersion).max().orElse(0));
+                .lateMillis(
+                        state,
+                        records.stream()
+                                .mapToLong(DatedRun::newestVersion)
+                                .max()
+                                .orElse(0));
         this.latestMillis = new StoreDates(storage.store()).reachBackTo(removedMillis)
                 ? Math.max(removedMillis, arrivedMillis) + StoreDates.RESOLUTION_MILLIS
                 : Long.MAX_VALUE;
