@@ -11,12 +11,12 @@ gone.
 version.
 
 **Fix.** `Provenance` follows an RDD's lineage to the scans, and listens to Spark to note what each checkpoint read before
-its lineage is cut. An append of such rows states that version too. An overwrite from two versions of its table is refused,
+its lineage is cut. An overwrite from two versions of its table is refused,
 since neither choice of files is right. [Some ways remain](spark-rows-that-lose-their-origin.md) on which Spark keeps no
 trace.
 
 **Test.** `ReadsOfTheTargetTest`, for seven ways.
 
-**Cost.** The driver keeps a small note for each checkpoint or RDD that is made from a table, and for each job over one. A
-write of rows that were checkpointed from its own target can now fail with `conflict`, also against an earlier write of the
-same rows.
+**Cost.** The driver keeps a small note for each checkpoint or RDD that is made from a table, and for each job over one. An
+overwrite or a `MERGE` of rows that were checkpointed from its own target can now fail with `conflict`, also against an
+earlier write of the same job.

@@ -123,6 +123,14 @@ final class FixedSources {
     }
 
     private LogicalPlan fixCondition(ReplaceData write, List<CTERelationDef> named) {
+        if (rewrite.command() == Command.UPDATE
+                && SubqueryExpression.hasSubquery(write.condition())
+                && Repeatable.callsUsersCode(write.condition())) {
+            throw LedgerlineException.badRequest(
+                    "Spark would test each row twice, since this UPDATE's condition has a subquery, and the UDF beside it"
+                            + " may answer differently each time. Nothing was written. Use MERGE, or move the UDF"
+                            + " into a subquery that does not refer to the outer row.");
+        }
         return write.transformAllExpressions(Trees.each(SubqueryExpression.class, subquery -> {
             boolean isInCondition = write.condition()
                     .exists(part -> part instanceof SubqueryExpression original
@@ -166,7 +174,7 @@ final class FixedSources {
             throw LedgerlineException.badRequest(
                     "Spark would run this UPDATE's correlated subquery several times, and its "
                             + part.nodeName()
-                            + " may give other rows each time, as a LIMIT, first() or a sum of floats can."
+                            + " may give other rows each time, as a LIMIT, a UDF, first() or a sum of floats can."
                             + " Nothing was written. Use MERGE, with the subquery as its source.");
         }
         copiesAgree = false;

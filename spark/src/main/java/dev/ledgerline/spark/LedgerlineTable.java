@@ -140,8 +140,14 @@ final class LedgerlineTable
         return new LedgerlineWrite(this, info, this::appending);
     }
 
-    /** Spark runs a MERGE that only inserts as an append, which shows only in that it has read its own target. */
+    /**
+     * Spark runs a MERGE that only inserts as an append, which shows only in that it scans its own target. Rows that
+     * were made earlier are plainly appended, since the job may have deleted their originals by now.
+     */
     private Effect appending() {
+        if (!RunningStatement.scans(ref)) {
+            return Effect.append();
+        }
         return RunningStatement.read(ref)
                 .map(read -> Effect.appendAfterReading(read.oldest()))
                 .orElseGet(Effect::append);

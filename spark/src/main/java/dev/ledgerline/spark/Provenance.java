@@ -80,14 +80,17 @@ final class Provenance extends SparkListener {
     static Set<TableRef> of(QueryExecution query, String tableId) {
         SparkContext spark = query.sparkSession().sparkContext();
         Provenance known = of(spark);
-        if (known.scannedTableIds.contains(tableId)
-                && Trees.nodes(query.normalized(), LeafNode.class).stream()
-                        .anyMatch(leaf -> leaf instanceof LogicalRDD || leaf instanceof ExternalRDD)) {
+        if (known.scannedTableIds.contains(tableId) && readsRdds(query)) {
             catchUp(spark);
         }
         return known.sourcesOf(query).stream()
                 .filter(source -> source.id().equals(tableId))
                 .collect(Collectors.toSet());
+    }
+
+    static boolean readsRdds(QueryExecution query) {
+        return Trees.nodes(query.normalized(), LeafNode.class).stream()
+                .anyMatch(leaf -> leaf instanceof LogicalRDD || leaf instanceof ExternalRDD);
     }
 
     private static void catchUp(SparkContext spark) {

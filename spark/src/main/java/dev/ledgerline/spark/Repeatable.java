@@ -60,12 +60,12 @@ final class Repeatable {
     private Repeatable() {}
 
     static boolean isPlan(LogicalPlan plan) {
-        return Trees.nodes(plan, LogicalPlan.class).stream().allMatch(step -> isStep(step) && !callsUsersCode(step));
+        return Trees.nodes(plan, LogicalPlan.class).stream().allMatch(Repeatable::isStep);
     }
 
     /** Spark takes a user's function to be deterministic unless told otherwise, which few think of. */
-    private static boolean callsUsersCode(LogicalPlan step) {
-        return step.expressions().exists(expression -> expression.exists(UserDefinedExpression.class::isInstance));
+    static boolean callsUsersCode(Expression expression) {
+        return expression.exists(UserDefinedExpression.class::isInstance);
     }
 
     /** Judges one node, as if its children and subqueries were repeatable. */
@@ -74,6 +74,7 @@ final class Repeatable {
             return relation.table() instanceof LedgerlineTable;
         }
         return STEPS.contains(step.getClass())
+                && !step.expressions().exists(Repeatable::callsUsersCode)
                 && Trees.list(step.expressions()).stream()
                         .allMatch(expression -> expression.deterministic() && !expression.exists(Repeatable::varies));
     }

@@ -10,7 +10,9 @@ import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.jspecify.annotations.Nullable;
 
 /** The statement that this thread of the driver is running. Spark tells a write nothing of where its rows came from. */
@@ -18,9 +20,20 @@ final class RunningStatement {
     private RunningStatement() {}
 
     static Optional<QueryExecution> find() {
-        return Optional.ofNullable(
-                        SparkSession.active().sparkContext().getLocalProperty(SQLExecution.EXECUTION_ID_KEY()))
+        return execution(SQLExecution.EXECUTION_ID_KEY());
+    }
+
+    private static Optional<QueryExecution> execution(String property) {
+        return Optional.ofNullable(SparkSession.active().sparkContext().getLocalProperty(property))
                 .map(id -> SQLExecution.getQueryExecution(Long.parseLong(id)));
+    }
+
+    /** Whether the statement's own plan reads {@code table}, apart from time travel. */
+    static boolean scans(TableRef table) {
+        return Trees.nodes(find().orElseThrow().normalized(), DataSourceV2Relation.class).stream()
+                .anyMatch(relation -> relation.table() instanceof LedgerlineTable source
+                        && source.ref().id().equals(table.id())
+                        && !source.ref().isTimeTravel());
     }
 
     /**
@@ -30,13 +43,23 @@ final class RunningStatement {
      */
     static Optional<Read> read(TableRef table) {
         QueryExecution statement = find().orElseThrow();
-        List<Long> versions = Provenance.of(statement, table.id()).stream()
+        List<Long> versions = Stream.concat(Stream.of(statement), feedingBatch(statement).stream())
+                .flatMap(query -> Provenance.of(query, table.id()).stream())
                 .map(TableRef::version)
                 .sorted()
                 .toList();
         return versions.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Read(versions.get(0), versions.get(versions.size() - 1), where(statement, table)));
+    }
+
+    /**
+     * The micro-batch whose {@code foreachBatch} runs the statement. Its rows come as an RDD, whose lineage leaves out
+     * what was broadcast, so it counts as the source of any RDD.
+     */
+    private static Optional<QueryExecution> feedingBatch(QueryExecution statement) {
+        return execution(SQLExecution.EXECUTION_ROOT_ID_KEY())
+                .filter(root -> root instanceof IncrementalExecution && Provenance.readsRdds(statement));
     }
 
     /** Rows that were made earlier may be from any file. So may those of a scan that Spark found no need for. */

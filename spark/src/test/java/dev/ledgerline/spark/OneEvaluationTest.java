@@ -114,6 +114,24 @@ class OneEvaluationTest extends OnSpark {
         assertCounts(table, 50, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "shifted(id) % 20 < 10 AND id IN (SELECT id FROM range(100))",
+                "shifted(id) IN (SELECT id FROM range(100))",
+                "EXISTS (SELECT 1 FROM range(100) r WHERE r.id = t.id AND shifted(r.id) < 100)"
+            })
+    void anUpdateThatWouldAskAUdfTwiceIsRefused(String where) {
+        String table = newTable();
+
+        assertThatThrownBy(() -> sql("UPDATE ledger." + table + " t SET done = 1 WHERE " + where))
+                .hasMessageContaining("Use MERGE");
+        assertThat(version(table)).isOne();
+
+        sql("UPDATE ledger." + table + " SET done = 1 WHERE shifted(id) >= 0");
+        assertCounts(table, 100, 100);
+    }
+
     @Test
     void aSourceThatRunsFirstSeesTheStatementsOwnTime() {
         String table = newTable();

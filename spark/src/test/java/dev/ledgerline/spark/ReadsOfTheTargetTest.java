@@ -8,10 +8,12 @@ import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.streaming.Trigger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,12 +132,85 @@ class ReadsOfTheTargetTest extends OnSpark {
     void twoInsertsOfAnAbsentKeyNeverLeaveItTwice(Detour detour) {
         String table = newTable();
         String absent = "SELECT * FROM (SELECT 9 id, 'z' part) ANTI JOIN " + table + " USING (id)";
-        Dataset<Row> loser = detour.of(spark.sql(absent));
+        detour.of(spark.sql(absent)).createOrReplaceTempView("loser");
 
         sql("INSERT INTO " + table + " " + absent);
 
-        assertConflict(() -> loser.write().insertInto(table));
+        // Its own scan misses the winner's row, so only what its source read can stop it.
+        assertConflict(() -> sql("MERGE INTO " + table + " t USING loser s ON t.id = s.id AND t.part = 'c'"
+                + " WHEN NOT MATCHED THEN INSERT *"));
         assertThat(ids(table)).containsExactly(1, 3, 7, 7, 9);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RDD", "CHECKPOINT"})
+    void rowsThatWereKeptAndDeletedCanBeAppendedAgain(Detour detour) {
+        String table = newTable();
+        Dataset<Row> kept = detour.of(spark.table(table).filter("part = 'a'"));
+
+        sql("DELETE FROM " + table + " WHERE part = 'a'");
+        kept.filter("id = 1").write().insertInto(table);
+        kept.filter("id = 7").write().insertInto(table);
+
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7);
+    }
+
+    @Test
+    @KnownBug("spark-rows-that-lose-their-origin")
+    void anOverwriteFromABroadcastBehindAnRddKeepsWhatWasAppendedSince() {
+        String table = newTable();
+        Dataset<Row> rows = Detour.RDD_WITHOUT_A_QUERY.of(
+                spark.sql("SELECT /*+ BROADCAST(t) */ t.* FROM range(4) r JOIN " + table + " t ON r.id = t.id"));
+
+        sql("INSERT INTO " + table + " VALUES (4, 'd')");
+        rows.write().mode("overwrite").saveAsTable(table);
+
+        assertThat(ids(table)).containsExactly(1, 3, 4);
+    }
+
+    /** Two batches, each with the id 1, are joined with the table and merge their result into it. */
+    private static void streamIntoItself(String table, Runnable beforeEachMerge) throws Exception {
+        String input = FOLDER.resolve(table + "-input").toString();
+        for (int batch = 0; batch < 2; batch++) {
+            spark.sql("SELECT 1 id").write().mode("append").parquet(input);
+        }
+        VoidFunction2<Dataset<Row>, Long> merge = (batch, number) -> {
+            beforeEachMerge.run();
+            batch.createOrReplaceTempView("batch");
+            batch.sparkSession()
+                    .sql("MERGE INTO " + table + " t USING batch s ON t.id = s.id"
+                            + " WHEN MATCHED THEN UPDATE SET part = s.part || '+'");
+        };
+        spark.readStream()
+                .schema("id INT")
+                .option("maxFilesPerTrigger", 1)
+                .parquet(input)
+                .join(spark.table(table).hint("broadcast"), "id")
+                .writeStream()
+                .foreachBatch(merge)
+                .option("checkpointLocation", input + "-checkpoint")
+                .trigger(Trigger.AvailableNow())
+                .start()
+                .awaitTermination();
+    }
+
+    @Test
+    void aStreamThatIsJoinedWithItsTargetUndoesNoUpdate() {
+        String table = newTable();
+
+        assertThatThrownBy(() -> streamIntoItself(table, () -> sql("UPDATE " + table + " SET part = 'z' WHERE id = 1")))
+                .hasStackTraceContaining("out of date");
+
+        assertThat(rows("SELECT part FROM " + table + " WHERE id = 1")).containsExactly("{\"part\":\"z\"}");
+    }
+
+    @Test
+    void aStreamThatIsJoinedWithItsTargetBuildsOnItsOwnBatches() throws Exception {
+        String table = newTable();
+
+        streamIntoItself(table, () -> {});
+
+        assertThat(rows("SELECT part FROM " + table + " WHERE id = 1")).containsExactly("{\"part\":\"a++\"}");
     }
 
     /** The checkpoint stands in for a statement that has read partition b and has yet to commit. */
