@@ -156,6 +156,7 @@ final class Client {
 
     /** Returns whether it was acknowledged or refused. */
     private boolean attempt(Write write, String key, BiFunction<Table, CommitOptions, Long> work) {
+        write.keyed = key != null;
         Write.Attempt attempt = write.newAttempt(truth.revealedVersion());
         CommitOptions options = write.options.withIdempotencyKey(key).withAuthor(attempt.author);
         return ask(table -> world.referee.write(attempt, () -> work.apply(table, options)))

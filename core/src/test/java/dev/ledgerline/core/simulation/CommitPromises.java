@@ -85,8 +85,7 @@ final class CommitPromises {
         @Override
         public void landed(Truth.Version version) {
             Write write = version.write();
-            boolean lasts = write.options.idempotencyKey() != null && write.merge == null;
-            assertThat(write.conflicted && lasts && !truth.mayBeForgotten(write))
+            assertThat(write.conflicted && write.keyed && !truth.mayBeForgotten(write))
                     .as("%s lands after a conflict", write.name)
                     .isFalse();
         }
@@ -102,7 +101,7 @@ final class CommitPromises {
             write.conflicted = true;
             Matcher repeated = REPEATED.matcher(refusal.detail());
             if (repeated.find()) {
-                assertThat(write.options.idempotencyKey()).as(write.name).isNotNull();
+                assertThat(write.keyed).as("%s has a key", write.name).isTrue();
                 assertThat(Long.parseLong(repeated.group(1))).isBetween(write.versionWhenSent, current);
                 current = Long.parseLong(repeated.group(1));
             }

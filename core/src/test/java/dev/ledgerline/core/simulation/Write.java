@@ -25,6 +25,7 @@ final class Write {
     boolean dataChange = true;
     long leastSizeRead;
     boolean skipped;
+    boolean keyed;
     boolean conflicted;
     Long restored;
     Merge merge;
