@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.ledgerline</groupId>
     <artifactId>ledgerline</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>ledgerline-check</artifactId>
   <description>Checks the promises from outside, under faults. It must depend on no other Ledgerline module</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.ledgerline</groupId>
     <artifactId>ledgerline</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>ledgerline-iceberg-test</artifactId>
   <description>Tests only: stock Spark and Iceberg read Ledgerline's tables, without its connector</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.ledgerline</groupId>
     <artifactId>ledgerline</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>ledgerline-peers</artifactId>
   <description>Ledgerline beside Delta Kernel, Delta on Spark, Iceberg and DuckDB. No part of the product.</description>
