@@ -1,0 +1,237 @@
+# Bugs
+
+One file for each bug: who found it, how it showed, its cause, the fix, its test and its cost. All are model-written. Names such as
+`log/06`, and numbers such as "known bug 7", are those of the list of bugs in 0.2.0 that this work began from. Letters such as B3 name
+promises in that list.
+
+## What the fixes cost together
+
+[Performance](../../docs/performance.md#the-main-job) has the main job before and after. Medians are 6 to 16% slower for commits, plans and the
+merge. Two of the three later runs shared their machine more, so the size is unsettled. No fix was timed alone, S3 was not timed, and the
+fixes after `1e2e2ef4` came too late for it. Vacuum of 2,500 files in a versioned MinIO bucket took 12.7 s instead of 2.6 s, in one run on a
+busy machine.
+
+## The numbered bugs
+
+| Number | Outcome |
+| --- | --- |
+| 1, a store that loses confirmed slots | A hole is now `corrupt`. Slots lost from the very end cannot be told from slots never written |
+| 2, 6, 8, 10, 11, 14, 15, 17, 24, 29, 30, 34, 35, 36, 37, 38, 39 | Fixed. 11 was shown in a forced race, and on no real file server |
+| 3, one wrong clock; 13, a `write` token's reach | No fix is possible; their files say why |
+| 4 | Fields in arrays and maps: fixed. A new file under a dead name: narrowed, and open |
+| 5, applied twice | Fixed where the copy's age can be seen. Open otherwise, and after 256 creates and drops |
+| 7, 33, Iceberg's readers | Open |
+| 9, false statistics | Bounds without `column_orders`: fixed. A commit opens no file, so only `verify --data` can find false ones |
+| 12 | Spreadsheet dates: refused where the column's name tells. A repeated hour: the Delta log holds no offset. Later columns in Iceberg: open |
+| 16, uncounted heap | Slots read ahead and tails in `verify` and repair: fixed. A streamed old version's commits are bounded, and not yet charged |
+| 18, 26 | Not reproduced |
+| 19, 20, 21, 25 | Not tried |
+| 22, a fault during a takeover | The second wait is gone. One run of four still took 3.1 s |
+| 23, starved or cold coordinators | Open, and not tried. No test shows it every time |
+| 27 | A failure of that form is fixed. That it was the one seen is likely, not proven |
+| 28, deep damage | Fixed for a repeat, and open for the first reply |
+| 31, leaks | Markers: fixed. Files of a merge whose commit has expired: not tried |
+| 32 | A full store with many tables can be freed. The rest was not tried |
+
+## The leads
+
+| Lead | Outcome |
+| --- | --- |
+| A lost delete of a marker; names that overflow a decoder elsewhere; a checked exception in a task's result; another thread's redirect; an ended merge's key after the upgrade; a damaged claim; splits after eight breaks | Fixed |
+| A false `numRecords` with a deletion vector; bounds of 0.0 to -0.0; 16-byte binary strings; a reused physical name | Fixed |
+| A folder that is copied into a running store | Narrowed. A log that is copied in order is the same bytes as a shorter one |
+| A null list of structs in PyIceberg; NaN and -0.0 in Iceberg on Spark | The same happens on their own tables |
+| Two bodies mixed under cut requests; TLS under faults; failover with 400 tables; restores that race row commands; damage to a large table; a full MinIO; an export in several parts | Tried, and held |
+| An open merge's tasks after the upgrade | Not reproduced |
+| `verify` on cold S3 with a full spill cap; a full store whose removed paths have no file; a stale 404 from `renewLease`; the Java client's times; Flink beyond its tests; an hour under faults | Not tried |
+| The outside check lets an outage, a hung command or an unexplained conflict pass, and tolerates twice the retention | Not mended yet |
+
+## Open, wholly or in part
+
+| Bug | Listed as |
+| --- | --- |
+| [Spark rows that have lost their origin count as new rows](spark-rows-that-lose-their-origin.md) | clients/06 |
+| [Spark answered MIN and MAX on an export from loose bounds](export-loose-bounds.md) | formats/07 |
+| [Damage deep in a long reply breaks that reply off](deep-damage-breaks-one-reply.md) | operator/06 |
+| [On a busy table a full checkpoint shares runs with the one before](full-checkpoint-shares-runs.md) | reads/08 |
+| [On MinIO, a sequencer that stops amid a slot's upload stops its table for 30 s](half-sent-slot-locks-minio.md) | record/04 |
+| [A copy that was held up past `keyRetention` was applied twice](copy-older-than-its-key.md) | record/07 |
+| [A `write` token can have any file in a table's folder deleted](write-token-can-have-files-deleted.md) |  |
+| [A catch-up that replays the whole Delta log adds every file again](whole-replay-adds-every-file-again.md) |  |
+| [A killed CREATE TABLE AS leaves an empty table](spark-new-table-is-visible-before-its-rows.md) |  |
+| [A paused sequencer's slot can land in the log of the next table, if the folder was removed](late-slot-in-a-removed-folder.md) |  |
+| [A reader by position swaps columns if its catalog claims the name mapping](iceberg-name-mapping-header.md) |  |
+| [A row of only nulls does not come back from CSV](csv-row-of-nulls-is-skipped.md) |  |
+| [Cleanup can write into a dropped table's folder while it is being removed](cleanup-in-a-folder-that-is-being-removed.md) |  |
+| [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md) |  |
+| [Iceberg shows later columns in versions far back](iceberg-old-versions-show-later-columns.md) |  |
+| [PyIceberg is refused ordinary INT96 timestamps that have no bounds](pyiceberg-unbounded-int96.md) |  |
+| [PyIceberg reads a null list of structs as an empty one](pyiceberg-null-lists.md) |  |
+| [Two kinds of hole in the log are seen too late](holes-that-are-seen-late.md) |  |
+| [Vacuum deleted a new file under a dead file's name](new-file-under-a-dead-name.md) |  |
+| [Vacuum leaves dead files on a store that was copied in two passes](copied-dead-files-are-left.md) |  |
+| [With one clock, a wrong one ends retention early](only-clock-is-wrong.md) |  |
+
+## Fixed
+
+| Bug | Listed as |
+| --- | --- |
+| [A source that threw a checked exception had a part committed](source-exception-committed-a-part.md) | clients/01 |
+| [The client said "nothing was written" without a coordinator's word](client-ended-doubt-without-an-answer.md) | clients/02, leads-store/09, leads-store/01 |
+| [A Spark MERGE inserted keys that the table had](spark-merge-ran-its-source-twice.md) | clients/03 |
+| [A reply that was cut in its head was believed](reply-cut-in-its-head.md) | clients/04 |
+| [A failed CREATE TABLE AS dropped another writer's commit](failed-new-table-dropped-a-commit.md) | clients/05 |
+| [A Spark append of checkpointed rows conflicted with the job's own delete](spark-append-conflicts-with-own-delete.md) | clients/06 |
+| [An overwrite from the table itself lost appends if its rows went through an RDD or a checkpoint](spark-overwrite-through-an-rdd.md) | clients/06 |
+| [A MERGE in foreachBatch undid an update if the stream was joined with its target](spark-stream-joined-with-its-target.md) | clients/07 |
+| [A Spark statement did not conflict on what its subquery read of the target](spark-forgot-what-its-subquery-read.md) | clients/07 |
+| [`restore` ignored `withVersion`](restore-dropped-its-condition.md) | clients/08 |
+| [Spark's session settings changed the values that it read and rewrote](spark-session-settings-changed-values.md) | clients/09 |
+| [A Spark filter on ten days of 1582 named another day](spark-filters-on-days-of-1582.md) | clients/10 |
+| [A Spark UPDATE with a LIMIT subquery lost some rows and doubled others](spark-update-with-a-varying-subquery.md) | clients/11 |
+| [A Spark UPDATE with a UDF beside a subquery lost and doubled rows](spark-update-asks-a-udf-twice.md) | clients/11 |
+| [A Spark DELETE whose condition always holds deleted nothing](spark-delete-of-all-rows-deleted-none.md) | clients/12 |
+| [CREATE TABLE AS from tables with column mapping wrote an unreadable table](spark-new-table-inherited-storage-names.md) | clients/13 |
+| [`follow` went on in the next table of that name](feed-went-on-in-the-next-table.md) | clients/14 |
+| [REPLACE WHERE on a CHAR partition column removed nothing](spark-replace-where-on-a-char-partition.md) | clients/15 |
+| [Three ordinary Spark statements failed with INTERNAL_ERROR](spark-internal-errors-in-choosing-files.md) | clients/16 |
+| [A listener's checked exception skipped an action](listener-exception-skipped-an-action.md) | clients/17 |
+| [The import believed delta-rs's null counts for lists and maps](imported-null-counts.md) | formats/01 |
+| [The import believed rounded decimal bounds that had been printed again](imported-decimal-bounds.md) | formats/02 |
+| [An added column shared the storage of a renamed one](added-column-shares-storage.md) | formats/03 |
+| [A catch-up kept a NOT NULL that Delta had dropped](catch-up-keeps-not-null.md) | formats/04 |
+| [Spark made up a value for a null in a NOT NULL column](spark-made-up-values-for-nulls.md) | formats/04 |
+| [Readers built on Arrow gave other years for far INT96 timestamps](far-int96-timestamps.md) | formats/05 |
+| [An export passed a column in another letter case](export-letter-case.md) | formats/06 |
+| [An exported timestamp maximum hid the rest of its millisecond](export-cut-maximum.md) | formats/08 |
+| [PyIceberg counted no rows if it selected no column](pyiceberg-empty-selection.md) | formats/09 |
+| [False footer bounds of wide decimals hid rows from other engines](false-footer-bounds.md) | formats/10 |
+| [An export of over 20,000 files checked no types](large-export-unchecked.md) | formats/11 |
+| [The import believed timestamp bounds whose offset had lost its seconds](imported-timestamp-offsets.md) | formats/12 |
+| [Spark's partition folders kept spaces and other punctuation](spark-partition-folders-with-punctuation.md) | formats/13 |
+| [delta-rs could not remove exported files with punctuation in their paths](export-paths-survive-a-delete.md) | formats/13 |
+| [A catch-up did not notice that the Delta log had been rolled back](catch-up-after-rollback.md) | formats/14 |
+| [Iceberg for Java read timestamps in milliseconds as 1970](iceberg-millisecond-timestamps.md) | formats/15 |
+| [A new file took the place of an imported one of the same name](own-file-replaces-imported-one.md) | formats/16 |
+| [PyIceberg read arrays and maps as null if their members had field ids](iceberg-member-ids.md) | formats/17 |
+| [Iceberg for Java found no row for infinity in a float column](iceberg-float-extremes.md) | formats/18 |
+| [A continuous Spark stream doubled rows after a restart](spark-continuous-stream-doubled-rows.md) | leads-rows/02 |
+| [A gzip file with a damaged later member lost its rows](gzip-later-members-lost.md) | leads-rows/03 |
+| [Two stray quotes in a tab-separated file joined rows](stray-quotes-join-rows.md) | leads-rows/04 |
+| [A nested key with a null in it matched](merge-key-with-nested-null.md) | leads-rows/05 |
+| [Partition values were accepted in spellings that readers take otherwise](partition-spellings.md) | leads-rows/08 |
+| [An add with `"dataChange":false` passed a serializable commit](add-only-commit-passed-as-rearrangement.md) | leads-rows/10 |
+| [A catch-up ignored a changed retention](catch-up-ignores-retention.md) | leads-rows/11 |
+| [The import refused a log with a half-written checkpoint](cut-delta-checkpoint.md) | leads-rows/12 |
+| [Spark cut nanoseconds, and guessed the zone of old files](spark-cut-nanoseconds-and-guessed-zones.md) | leads-rows/13 |
+| [A proxy's own status made commands delete committed files](proxy-status-deletes-files.md) | leads-store/01, leads-store/09 |
+| [A failing takeover answered `bad_request` for a landed commit](failed-takeover-hid-a-landed-commit.md) | leads-store/02 |
+| [The answer to a batch of deletes was not read key by key](batch-delete-was-believed.md) | leads-store/05 |
+| [On a slow link, a slot that was written could not be read back](slow-link-cannot-read-what-it-wrote.md) | leads-store/07 |
+| [A forwarded call that was lost on the way waited for ever](forwarded-call-waits-for-ever.md) | leads-store/08 |
+| [A merge's idle hour started again at each takeover](idle-hour-restarts-at-takeover.md) | leads-store/10 |
+| [A repeat was refused after a column had been added](repeat-after-added-column.md) | log/01, record/01 |
+| [A committed merge answered as an abandoned one](committed-merge-looked-abandoned.md) | log/02, record/02 |
+| [A repeated handle was refused once its runs were gone](repeated-handle-after-cleanup.md) | log/03 |
+| [A table took no writes while another process answered at its dead sequencer's address](stranger-at-sequencers-address.md) | log/04, record/11 |
+| [Half an emoji in a merge's author stopped all writes to its table](unencodable-entry-stops-table.md) | log/05 |
+| [A few thousand similar `app` names made a table `corrupt`](similar-names-overflow-decoders.md) | log/06 |
+| [A commit that was dated before a freeze expired early](frozen-machine-shortened-retention.md) | log/08 |
+| [A slow clock at a follower reopened an abandoned merge](slow-clock-reopened-a-merge.md) | log/09 |
+| [Concurrent alterations of a wide table made a slot that nobody could read](slot-too-large-to-read.md) | log/10 |
+| [A handle of two runs served a task and then a commit](handle-of-two-runs-used-twice.md) | log/11 |
+| [A commit landed after its repeat had got `conflict`](refused-commit-landed-later.md) | log/12 |
+| [A drop erased the versioned bucket's copy of the table](drop-erased-the-backup.md) | operator/01 |
+| [A point in time within the retention gave a table that stayed `corrupt`](restored-bucket-was-corrupt.md) | operator/02 |
+| [A running coordinator took a lost slot for the end of the log](missing-slot-taken-for-end.md) | operator/03, leads-store/04 |
+| [A coordinator on a copy of a store wrote to the original](copy-of-store-writes-to-original.md) | operator/04, record/10 |
+| [`verify` believed caches, and left out what only older versions need](verify-believed-caches.md) | operator/05, operator/06, operator/12 |
+| [One path that could not be deleted stopped vacuum for good](one-path-stopped-vacuum.md) | operator/07 |
+| [A restore's adds said that they changed no data](restore-said-no-data-change.md) | operator/08, reads/02, log/07 |
+| [`--retention 1M` set one minute](capital-m-was-a-minute.md) | operator/09 |
+| [A repeated `restore` command reported `version_expired`](repeated-restore-command-said-expired.md) | operator/10 |
+| [An upgrade revived a dropped table's claim, and vacuum deleted live files](revived-claim-deleted-live-files.md) | operator/11 |
+| [A stray file among the slots failed its table and the list of all tables](stray-file-in-log.md) | operator/13 |
+| [A full store with hundreds of tables could not be freed](takeovers-ate-the-ballast.md) | operator/14 |
+| [With a silent store, SIGTERM took 5 s for each table](stop-waits-for-each-table.md) | operator/15 |
+| [A partition's index was built with another table's type](index-of-another-tables-partition.md) | reads/01 |
+| [Spark removed whatever files a plan listed](spark-removed-files-on-the-word-of-a-plan.md) | reads/01 |
+| [Commits were lost if a dropped table's folder was removed and the name used again](create-after-folder-removed.md) | reads/03 |
+| [A bad `version` or `timestamp` in a JSON body read the newest version](bad-version-read-the-newest.md) | reads/04, leads-rows/09 |
+| [A cut binary maximum did not cover 0xFF](binary-maximum-missed-ff.md) | reads/05 |
+| [A condition lost what followed `//`](condition-lost-a-part.md) | reads/07, reads/06 |
+| [A store fault on one table took every coordinator out of service](one-table-sickens-all.md) | record/03, leads-store/06 |
+| [With two coordinators, a mute sequencer was never replaced](mute-sequencer-of-two.md) | record/05 |
+| [A fault during a takeover cost a second silence](fault-during-takeover.md) | record/06 |
+| [Resident memory passed `--memory` when the store fell silent](resident-memory-passed-the-limit.md) | record/08 |
+| [Checkpoints that were under way at a takeover were skipped for good](checkpoints-skipped-at-takeover.md) | record/09 |
+| [A delete that took the row as a whole removed rows that did not match](delete-removes-unmatched-rows.md) | rows/01, rows/10 |
+| [A locale that is not installed changed the letters of a condition](uninstalled-locale-mangles-arguments.md) | rows/02 |
+| [A date format guessed zones and centuries, and dropped hours](date-format-guesses.md) | rows/03, rows/14, leads-rows/06 |
+| [Rows above a narrow header were dropped](rows-above-header-dropped.md) | rows/04 |
+| [A merge missed a large float key](merge-misses-float-key.md) | rows/05 |
+| [A query printed nested binary values, NaN and decimals wrongly](nested-values-printed-wrongly.md) | rows/06 |
+| [A byte order mark became data](byte-order-mark-becomes-data.md) | rows/07 |
+| [A name with dots and an AT clause read another table](dotted-name-reads-another-table.md) | rows/08 |
+| [A cut listing made a merge delete its own committed files](cut-listing-deletes-committed-files.md) | rows/09 |
+| [Two failures gave advice that could not work](row-commands-advice.md) | rows/11 |
+| [A column that only some inputs lacked was not reported](missing-column-not-reported.md) | rows/12 |
+| [A column with a line break in its name could not be filtered](line-break-in-column-name.md) | rows/13 |
+| [Coordinators stayed unhealthy long after the store was back](unhealthy-after-store-outage.md) | stress/01 |
+| [One coordinator's full local disk stopped a table's commits everywhere](sick-local-disk-stops-commits.md) | stress/02 |
+| [Small commits with long partition values killed the coordinator](inline-runs-kept-partition-text.md) | stress/03 |
+| [Many alters of a large schema killed a small coordinator, at every start](alters-of-a-large-schema-filled-the-heap.md) | stress/04 |
+| [A full checkpoint with long statistics killed a small coordinator](bounds-of-a-run-outgrew-the-heap.md) | stress/05 |
+| [Commits with `readVersion` killed the sequencer of a large table](read-checks-outgrew-the-heap.md) | stress/06 |
+| [Splits over long paths killed the coordinator](splits-judged-paths-by-the-first.md) | stress/07 |
+| [Commits that each fit under the spill cap got `spill_cap_exceeded` together](commits-that-fit-the-spill-cap-got-507.md) | stress/08 |
+| [Slow uploads to one table got another's commits refused](slow-uploads-hold-up-other-tables.md) | stress/09 |
+| [Committing a merge of 1,024 tasks on 2,000 columns killed a small sequencer](merge-of-many-runs-held-their-footers.md) | stress/10 |
+| [Loading a much altered table through Iceberg killed a small coordinator](iceberg-load-built-every-schema.md) | stress/11 |
+| [Requests without a token wrote their own text to the log](bad-host-headers-flood-the-log.md) | stress/12 |
+| [A handle that was made for another table was accepted](handle-of-another-table.md) | stress/13 |
+| [A small follower died of its sequencer's tails](small-follower-held-a-large-tail.md) | stress/14 |
+| [Thirty large schemas killed a small coordinator at every start](many-large-schemas-killed-every-start.md) | stress/15 |
+| [A CSV row that resembled the header was dropped](csv-row-like-header-dropped.md) |  |
+| [A binary literal was refused if a space followed it](binary-literal-before-a-space.md) |  |
+| [A checkpoint that outlived a drop damaged the name's next table](checkpoint-that-outlives-a-drop.md) |  |
+| [A chunked body that was cut after a chunk was committed as far as it came](cut-chunked-body-committed-a-part.md) |  |
+| [A command that may not delete saw a version before coordinators served it](read-only-command-ahead-of-coordinators.md) |  |
+| [A committed merge opened again after the upgrade from format 1](merge-reopened-after-the-upgrade.md) |  |
+| [A create failed if its object was deleted at once](create-fails-when-folder-goes.md) |  |
+| [A damaged newest root was not replaced after a takeover](damaged-newest-root-not-replaced.md) |  |
+| [A landed commit was reported as unwritten if its repeat was cut off](cut-repeat-said-nothing-was-written.md) |  |
+| [A merge dropped the unknown fields of an array's elements](merge-drops-fields-in-arrays.md) |  |
+| [A merge or delete deleted users' files under `_staging/`](sweep-deletes-files-under-staging.md) |  |
+| [A requested checkpoint failed for a fault that was over](checkpoint-reported-an-older-failure.md) |  |
+| [A slot that a file server took back could be served](slot-taken-back-by-file-server.md) |  |
+| [A split stopped resuming after eight breaks](split-stopped-resuming.md) |  |
+| [A spreadsheet's shortened numbers and counts of days were taken as they came](spreadsheet-numbers.md) |  |
+| [A store on an SMB mount could serve an old version](smb-mount-hid-new-slots.md) |  |
+| [A test assumed which bitmaps have a local copy](sliced-bitmaps-test.md) |  |
+| [A thread that could not be started stopped a table](refused-thread-wedges-a-table.md) |  |
+| [A worker with a bad setting abandoned other people's merges](sick-worker-abandons-merges.md) |  |
+| [After the upgrade, a repeat was refused for its partition spelling](repeat-in-a-refused-spelling.md) |  |
+| [Another thread could redirect a `readVersion` commit to the next table](read-version-reached-the-next-table.md) |  |
+| [Background work ended for good on an `Error`](error-ends-background-work.md) |  |
+| [CREATE TABLE AS added its rows to those of a replacement](spark-new-table-mixed-with-a-replacement.md) |  |
+| [Cleanup gave up the way around damage that nothing had read](cleanup-made-damage-permanent.md) |  |
+| [Engines missed each other's rows in a CHAR column](spark-char-columns-missed-rows.md) |  |
+| [Footer bounds were believed without column orders](bounds-without-column-orders.md) |  |
+| [Four kinds of clean text file were refused](clean-text-files-refused.md) |  |
+| [In a versioned MinIO bucket, vacuum left files that it reported as deleted](versioned-vacuum-skipped-files.md) |  |
+| [One bad path in a writer's note stopped the removal of orphans](noted-path-stopped-vacuum.md) |  |
+| [One damaged claim made every append `corrupt`](damaged-claim-stopped-appends.md) |  |
+| [Restores held bitmaps that nothing counted](restores-held-uncounted-bitmaps.md) |  |
+| [Some requests waited for a lock without a deadline](locks-without-deadlines.md) |  |
+| [Spark overwrote columns that have one of its internal names](spark-overwrote-columns-with-its-own-names.md) |  |
+| [Spark skipped row groups of milliseconds by a rounded time](spark-rounded-times-to-skip-row-groups.md) |  |
+| [Tests that could fail on a slow machine](tests-that-depended-on-time.md) |  |
+| [The copy of a file with a deletion vector inherited a false count](imported-copy-count.md) |  |
+| [The marker of a takeover that crashed stayed for good](markers-of-crashed-takeovers.md) |  |
+| [Under mapping by id, a dropped column could be read for a new one](reused-physical-name.md) |  |
+| [`bench job` could die while it pinned itself](bench-dies-pinning-itself.md) |  |
+| [`query` could not read a partition whose year has a plus](year-with-a-plus.md) |  |
+| [`verify` could write to the store](verify-could-write.md) |  |
+| [`verify` said sound over lost slots within the retention](lost-first-slots-passed-for-expired.md) |  |
+| [verify --data passed unreadable and falsely described files](verify-data-passes-bad-files.md) |  |
