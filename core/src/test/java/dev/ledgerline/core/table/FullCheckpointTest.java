@@ -20,10 +20,11 @@ class FullCheckpointTest {
             node.append(6);
             List<RunId> before = runsOf(node);
             List<RunId> meanwhile = new ArrayList<>();
-            node.pauseAt(step -> Kind.CREATE.of("runs/").test(step) && !runsOf(node).equals(before), () -> {
-                node.append(3);
-                meanwhile.addAll(runsOf(node));
-            });
+            node.pauseAt(
+                    step -> Kind.CREATE.of("runs/").test(step) && !runsOf(node).equals(before), () -> {
+                        node.append(3);
+                        meanwhile.addAll(runsOf(node));
+                    });
 
             node.table().checkpoint(true);
 
