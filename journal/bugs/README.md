@@ -51,6 +51,7 @@ busy machine.
 | Bug | Listed as |
 | --- | --- |
 | [Spark rows that have lost their origin count as new rows](spark-rows-that-lose-their-origin.md) | clients/06 |
+| [A plain append does not conflict on what its checkpointed rows read](spark-append-forgets-what-a-checkpoint-read.md) | clients/07 |
 | [Spark answered MIN and MAX on an export from loose bounds](export-loose-bounds.md) | formats/07 |
 | [Damage deep in a long reply breaks that reply off](deep-damage-breaks-one-reply.md) | operator/06 |
 | [On a busy table a full checkpoint shares runs with the one before](full-checkpoint-shares-runs.md) | reads/08 |
@@ -204,6 +205,7 @@ busy machine.
 | [A merge dropped the unknown fields of an array's elements](merge-drops-fields-in-arrays.md) |  |
 | [A merge or delete deleted users' files under `_staging/`](sweep-deletes-files-under-staging.md) |  |
 | [A requested checkpoint failed for a fault that was over](checkpoint-reported-an-older-failure.md) |  |
+| [A root that carried its unfolded runs was passed over in a fall-back](root-with-inline-runs-was-passed-over.md) |  |
 | [A slot that a file server took back could be served](slot-taken-back-by-file-server.md) |  |
 | [A split stopped resuming after eight breaks](split-stopped-resuming.md) |  |
 | [A spreadsheet's shortened numbers and counts of days were taken as they came](spreadsheet-numbers.md) |  |

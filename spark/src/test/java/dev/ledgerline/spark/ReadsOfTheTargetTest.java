@@ -144,6 +144,20 @@ class ReadsOfTheTargetTest extends OnSpark {
 
     @ParameterizedTest
     @EnumSource(names = {"RDD", "CHECKPOINT"})
+    @KnownBug("spark-append-forgets-what-a-checkpoint-read")
+    void twoPlainAppendsOfAnAbsentKeyNeverLeaveItTwice(Detour detour) {
+        String table = newTable();
+        String absent = "SELECT * FROM (SELECT 9 id, 'z' part) ANTI JOIN " + table + " USING (id)";
+        Dataset<Row> loser = detour.of(spark.sql(absent));
+
+        sql("INSERT INTO " + table + " " + absent);
+
+        assertConflict(() -> loser.write().insertInto(table));
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7, 9);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RDD", "CHECKPOINT"})
     void rowsThatWereKeptAndDeletedCanBeAppendedAgain(Detour detour) {
         String table = newTable();
         Dataset<Row> kept = detour.of(spark.table(table).filter("part = 'a'"));

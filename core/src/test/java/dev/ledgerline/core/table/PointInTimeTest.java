@@ -110,7 +110,7 @@ class PointInTimeTest {
         setBackTo(point);
 
         assertReadable(point);
-        assertThat(fixture.table().verify().problems()).isNotEmpty();
+        assertThat(fixture.table().verify().problems()).isNotEmpty().allMatch(problem -> problem.contains("log/"));
 
         fixture.table().alter(new TableChange(List.of(), RETENTION));
         assertThat(fixture.table().verify().problems()).isEmpty();
