@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -258,7 +258,6 @@ class LogReplayTest {
     }
 
     @Test
-    @KnownBug("whole-replay-adds-every-file-again")
     void aReplayOfTheWholeLogCommitsOnlyTheDifference() throws IOException {
         commit(1, add("kept", 1));
         commit(2, add("undone", 1));
@@ -266,6 +265,40 @@ class LogReplayTest {
         commit(2, add("redone", 1));
 
         assertThat(workspace.importFrom(source).adds()).isOne();
+        assertThat(lastCommit().removed()).isOne();
+        assertThat(lastCommit().dataChange()).isTrue();
+    }
+
+    @ParameterizedTest(name = "in Delta version {0}")
+    @ValueSource(ints = {2, 3})
+    void newStatisticsOfALiveFileAreNoChangeOfData(int version) throws IOException {
+        commit(1, add("kept", 1), add("gone", 1));
+        commit(2, add("renewed", 7), remove("gone", System.currentTimeMillis()));
+        workspace.importFrom(source);
+        commit(version, add("renewed", 7).replace(":7}}", ":5}}"), remove("gone", System.currentTimeMillis()));
+
+        workspace.importFrom(source);
+
+        assertThat(workspace.files()).containsOnlyKeys("kept", "renewed");
+        assertThat(workspace.files().get("renewed").at("/stats/minValues/n").asInt())
+                .isEqualTo(5);
+        assertThat(lastCommit().added()).isOne();
+        assertThat(lastCommit().removed()).isZero();
+        assertThat(lastCommit().dataChange()).isFalse();
+    }
+
+    @Test
+    void aLiveFileInAnotherPartitionIsAChangeOfData() throws IOException {
+        String line = "{'add':{'path':'a','size':1,'partitionValues':{'p':'%d'}}}";
+        String column = "},{'name':'p','type':'long'}]".replace("'", "\\'");
+        commit(0, PROTOCOL, METADATA.replace("[]", "['p']").replace("}]", column), line.formatted(1));
+        workspace.importFrom(source);
+        commit(1, line.formatted(2));
+
+        workspace.importFrom(source);
+
+        assertThat(workspace.files().get("a").at("/partitionValues/p").asInt()).isEqualTo(2);
+        assertThat(lastCommit().dataChange()).isTrue();
     }
 
     @Test
@@ -364,6 +397,11 @@ class LogReplayTest {
                     .hasSize(2);
             assertThat(second.files()).hasSize(140_000).isEqualTo(workspace.files());
         }
+    }
+
+    private CommitInfo lastCommit() {
+        return workspace.withLedger(ledger ->
+                ledger.table(Workspace.TABLE).history(Long.MAX_VALUE, 1).get(0));
     }
 
     private static String add(String path, long size) {

@@ -15,7 +15,9 @@ import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.TablePin;
@@ -138,6 +140,11 @@ public final class Table {
     /** For an import, which reads actions by the columns that the table is about to have. */
     public ChangeBuilder newChange(ActionSchema schema) {
         return new ChangeBuilder(schema, storage.runs(), table.current().slot(), storage.resources());
+    }
+
+    /** For an import, whose actions are checked and sorted already: a run of a change. */
+    public RunWriter newRun() {
+        return storage.runs().writer(table.current().slot(), ChangeBuilder.INLINE_LIMIT_BYTES, Use.COMMIT);
     }
 
     /** Like {@link #accept} and {@link #commitForResult}, but knows a repeat whose runs are gone. */

@@ -11,9 +11,11 @@ import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.Spill;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
@@ -116,7 +118,9 @@ public final class DeltaImport {
         if (goesOn && imported == log.newestVersion()) {
             return new Result(before.version(), imported, before.liveFiles(), 0, 0, header.rulesForWriters(definition));
         }
-        Change change = sort(goesOn ? log.commitsAfter(imported) : null, table, folder);
+        Change change = imported < 0
+                ? sortFirst(table, folder)
+                : sortDifference(goesOn ? log.commitsAfter(imported) : null, table, folder);
         CommitOptions options = CommitOptions.NONE.withOperation(OPERATION);
         long version = before.version();
         if (!newColumns.isEmpty()
@@ -138,21 +142,35 @@ public final class DeltaImport {
                 header.rulesForWriters(definition));
     }
 
+    private Change sortFirst(Table table, Store folder) {
+        try (ChangeBuilder builder = table.newChange(ActionSchema.ofDeltaLog(definition))) {
+            long expiry =
+                    resources.platform().nowMillis() - definition.retention().toMillis();
+            return sortInto(builder, folder)
+                    .run(wholeLog, table.read(At.newest()).files(), expiry);
+        }
+    }
+
     /** @param newCommits null to replay the whole log */
-    private Change sort(@Nullable List<String> newCommits, Table table, Store folder) {
+    private Change sortDifference(@Nullable List<String> newCommits, Table table, Store folder) {
+        List<MaskedRun> held = table.read(At.newest()).files();
+        try (Spill spill = resources.disk().newSpill()) {
+            Runs runs = new Runs(spill, resources);
+            Change sorted;
+            try (ChangeBuilder builder = new ChangeBuilder(ActionSchema.ofDeltaLog(definition), runs, 0, resources)) {
+                LogSort sort = sortInto(builder, folder);
+                sorted = newCommits == null
+                        ? sort.run(wholeLog, held, Long.MAX_VALUE)
+                        : sort.run(LogFile.ofCommits(source, newCommits), List.of(), Long.MIN_VALUE);
+            }
+            return new Difference(definition, held, table::newRun, new Workers(resources).bytesEach()).of(sorted, runs);
+        }
+    }
+
+    private LogSort sortInto(ChangeBuilder builder, Store folder) {
         DataFiles dataFiles = new DataFiles(
                 source, folder, definition, header.mapsColumnsById(), new Workers(resources).bytesEach() / 2);
-        try (ChangeBuilder builder = table.newChange(ActionSchema.ofDeltaLog(definition))) {
-            LogSort sort = new LogSort(definition, dataFiles, times, builder, resources, progress);
-            if (newCommits != null) {
-                return sort.run(LogFile.ofCommits(source, newCommits), List.of(), Long.MIN_VALUE);
-            }
-            List<MaskedRun> held = table.read(At.newest()).files();
-            return sort.run(
-                    wholeLog,
-                    held,
-                    resources.platform().nowMillis() - definition.retention().toMillis());
-        }
+        return new LogSort(definition, dataFiles, times, builder, resources, progress);
     }
 
     /**

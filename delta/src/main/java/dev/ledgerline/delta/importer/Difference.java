@@ -1,0 +1,135 @@
+package dev.ledgerline.delta.importer;
+
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.run.BlockReader;
+import dev.ledgerline.core.run.BytesVector;
+import dev.ledgerline.core.run.KeyBatch;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.RunWriter;
+import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.run.StreamId;
+import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.delta.log.LiveFiles;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Cuts a catch-up down to what the table does not hold yet, so that followers of its changes get no rows twice. A file
+ * that is live, and has only been described anew, is added as no change of data. Not thread-safe.
+ */
+final class Difference {
+    private final List<MaskedRun> held;
+    private final Supplier<RunWriter> writers;
+    private final LiveFiles batches;
+    private final BlockReader reader = new BlockReader();
+    private final RowBatch live = new RowBatch();
+    private boolean changesData;
+
+    /** For each action of the batch at hand, the row of {@link #live} that has its path, or -1. */
+    private int[] liveRows = {};
+
+    /** @param held the table's live files */
+    Difference(TableDefinition table, List<MaskedRun> held, Supplier<RunWriter> writers, long memoryBytes) {
+        this.held = held;
+        this.writers = writers;
+        batches = new LiveFiles(table, memoryBytes / 2);
+    }
+
+    /** @param runs those that hold the runs of {@code sorted} */
+    Change of(Change sorted, Runs runs) {
+        List<RunRef> adds = copy(sorted.adds(), runs, true);
+        List<RunRef> removes = copy(sorted.removes(), runs, false);
+        return new Change(adds, removes, changesData || !removes.isEmpty(), sorted.digest());
+    }
+
+    private List<RunRef> copy(List<RunRef> sorted, Runs runs, boolean areAdds) {
+        List<RunRef> copies = new ArrayList<>();
+        for (RunRef ref : sorted) {
+            Run run = runs.open(ref);
+            try (RunWriter copy = writers.get()) {
+                batches.forEachBatch(MaskedRun.whole(run), 0, run.rows(), actions -> {
+                    findLive(actions.paths(), actions.rows());
+                    IntPredicate counts = areAdds ? row -> keepAdd(actions, row) : row -> liveRows[row] >= 0;
+                    int[] kept =
+                            IntStream.range(0, actions.rows()).filter(counts).toArray();
+                    copy.append(actions, kept, 0, kept.length);
+                });
+                Stream.ofNullable(copy.finish()).forEach(copies::add);
+            }
+        }
+        return copies;
+    }
+
+    private void findLive(BytesVector paths, int count) {
+        KeyBatch keys = new KeyBatch(count);
+        for (int row = 0; row < count; row++) {
+            keys.add(paths.data(), paths.start(row), paths.length(row));
+        }
+        liveRows = new int[count];
+        Arrays.fill(liveRows, -1);
+        live.clear();
+        for (MaskedRun files : held) {
+            Map<Integer, Integer> keysByRow = new HashMap<>();
+            files.run().find(keys, (key, row) -> keysByRow.put(row, key));
+            if (keysByRow.isEmpty()) {
+                continue;
+            }
+            RoaringBitmap found = new RoaringBitmap();
+            keysByRow.keySet().forEach(found::add);
+            files.dead().removeFrom(found);
+            int[] rows = found.toArray();
+            int first = live.rows();
+            keysByRow.forEach((row, key) -> {
+                int place = Arrays.binarySearch(rows, row);
+                if (place >= 0) {
+                    liveRows[key] = first + place;
+                }
+            });
+            reader.readRows(files.run(), rows, 0, rows.length, live);
+        }
+    }
+
+    /** Clears the flag of an add that is kept although it brings no rows. */
+    private boolean keepAdd(RowBatch adds, int row) {
+        int old = liveRows[row];
+        if (old < 0
+                || adds.sizes().get(row) != live.sizes().get(old)
+                || differ(adds, row, stream -> stream.role() == StreamId.Role.PARTITION)) {
+            changesData = true;
+            return true;
+        }
+        adds.flags().set(row, adds.flags().get(row) & ~RowBatch.DATA_CHANGE);
+        return adds.modificationTimes().get(row) != live.modificationTimes().get(old)
+                || adds.partitionValues().compare(row, live.partitionValues(), old) != 0
+                || differ(adds, row, stream -> true);
+    }
+
+    private boolean differ(RowBatch adds, int row, Predicate<StreamId> among) {
+        for (RowBatch side : List.of(adds, live)) {
+            for (StreamId stream : side.streams()) {
+                if (among.test(stream) && !isSame(adds.vector(stream), row, live.vector(stream), liveRows[row])) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean isSame(Vector one, int row, Vector other, int otherRow) {
+        return one.isPresent(row) == other.isPresent(otherRow)
+                && (!one.isPresent(row) || one.compare(row, other, otherRow) == 0);
+    }
+}
