@@ -1,6 +1,6 @@
-# Vacuum leaves dead files on a store that was copied in two passes
+# Vacuum left dead files on a store that was copied in two passes
 
-Open, but narrower and no longer silent. Breaks O6. It came with the guard for [a new file under a dead name](new-file-under-a-dead-name.md).
+Fixed. Breaks O6. It came with the guard for [a new file under a dead name](new-file-under-a-dead-name.md), and was never released.
 
 **Found by** the independent test of the fixes.
 
@@ -8,10 +8,8 @@ Open, but narrower and no longer silent. Breaks O6. It came with the guard for [
 
 **Cause.** Vacuum leaves a file that the store dates after its removal, unless the log's first slot is as new. That slot came with the first pass, and the file with the second.
 
-**Fix.** `ClaimedFiles` compares with the store's date of the removal's own slot, where that is later. Each file that is still left is named in a warning in the coordinator's log, in a dry run too.
+**Fix.** `ClaimedFiles` compares with the store's date of the removal's own slot, where that is later. A file that is later still cannot be told from one that a writer is about to commit, so vacuum lists it in a writer's note. If no commit has come a day later, it goes as any orphan does, and its path is refused for good.
 
-**Still open.** A file that is copied over a second after that slot is left, as in any large copy that takes the log first. So is one whose slot has been cleaned up. By its date, it cannot be told from a new file that a writer is about to commit, and to keep a dead file does less harm than to delete a needed one.
+**Test.** `StoreDatesTest.aDeadFileThatIsCopiedWithItsRemovalIsDeleted` and `soIsOneThatIsCopiedAfterItsRemovalOnceNoCommitHasComeForADay`. While the bug was open, the second expected the first vacuum to delete the file, which no safe rule can do.
 
-**Test.** `StoreDatesTest.aDeadFileThatIsCopiedWithItsRemovalIsDeleted`. `soIsOneThatIsCopiedAfterItsRemoval` is expected to fail.
-
-**Cost.** A search of the log and up to two more requests for each round of vacuum.
+**Cost.** A search of the log and up to two more requests for each round of vacuum. Such files go a day late, and their paths stay in the lasting claim.

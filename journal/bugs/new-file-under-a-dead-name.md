@@ -1,17 +1,19 @@
 # Vacuum deleted a new file under a dead file's name
 
-Open, but for a far shorter time. Listed as known bug 4. Breaks K7 and K8.
+Fixed. Listed as known bug 4. Breaks K7 and K8.
 
 **Found by** the author of vacuum, who documented it. The independent test of the operator's tools showed it for the name of an imported file, which had never been in the table's folder.
 
 **How it showed.** A writer stored a file under a name whose removal had expired. Vacuum deleted it, and the commit was then accepted. Vacuum also reported imported files as deleted, though it leaves them under their root.
 
-**Cause.** Vacuum went by the name alone.
+**Cause.** Vacuum went by the name alone, and forgot the name once the file was gone.
 
-**Fix.** `ClaimedFiles` asks the store for each file's date, and leaves one that was stored after the removals that it is claimed for. In a table with a root, a file that is not in the table's folder is not reported.
+**Fix.** `ClaimedFiles` asks the store for each file's date. One that was stored after its removal is left, and no delete is sent for one that is absent. That cannot cover a file that is stored between the question and the delete, or a store whose dates a copy has changed. So before it drops its claim, vacuum logs a tombstone of the paths that it deleted, and `VacuumCheck` refuses to add one of those unless the store has a file there. In a table with a root, a file that is not in the table's folder is not reported.
 
-**Still open.** A file that is stored between that question and the delete, and committed after the vacuum has ended, is lost. So is one whose date is not over a second later than the newest removal that expires with it, or any such file if the store has been copied since the removal. A directory has no conditional delete, and refusing every vacuumed name for good would grow without bound.
+**Limit.** Tombstones are kept for one to two weeks, since they would otherwise grow without bound. A writer that loses its file in that way and commits over a week later is not refused.
 
-**Test.** `StoreDatesTest`: `aNewFileUnderADeadFilesNameIsLeftForItsCommit` and `anImportedFileIsNotReportedAsDeleted`. `soIsOneThatIsStoredWhileVacuumDeletesThatName` is expected to fail.
+**Test.** `StoreDatesTest`: `aNewFileUnderADeadFilesNameIsLeftForItsCommit`, `aNewFileThatVacuumDeletedUnderADeadNameCannotBeCommittedUntilItIsBack`, `aPathThatHadNoFileIsNeitherDeletedNorRefused`, `tombstonesDoNotPileUp` and `anImportedFileIsNotReportedAsDeleted`.
 
-**Cost.** On S3, one more request for each dead file, where there was one for a thousand, and two for one that is absent. A dead file whose date is changed after its removal, by `touch` or by copying it alone, is left, and named in a warning ([more](copied-dead-files-are-left.md)).
+**Cost.** On S3, one more request for each dead file, where there was one for a thousand, and two for one that is absent. Each round of vacuum rewrites the week's tombstone, which is stored twice, and logs one more slot. Commits look their adds up in up to two more runs. The format is unchanged: a tombstone is a spent claim with a marked id. Release 0.2 refuses its paths even if they have a file, and its vacuum can make that last.
+
+**Tried and failed.** Dates alone, which left the race above and [leaked copied files](copied-dead-files-are-left.md).

@@ -8,7 +8,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.checkpoint.Checkpointer;
-import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
@@ -90,6 +89,7 @@ public final class Committer {
         private final KeySearch key;
         private final LastingRefusal refusal;
         private final Resolution resolution;
+        private final VacuumCheck vacuumed;
         private final SingleUse singleUse;
         private @Nullable ReadCheck readCheck;
         private Allowance.@Nullable Share readMemory;
@@ -107,6 +107,7 @@ public final class Committer {
             this.key = new KeySearch(table.storage(), request.key());
             this.refusal = new LastingRefusal(table.storage(), request);
             this.resolution = new Resolution(table.storage(), change);
+            this.vacuumed = new VacuumCheck(table, resolution.adds(), request.imported());
             // A merge marked its runs as they were handed in, and commits once.
             this.singleUse = new SingleUse(table, request.merge() == null ? change : Change.EMPTY);
             this.readCheck = readCheck;
@@ -143,7 +144,7 @@ public final class Committer {
             TableState state = resolution.paths() <= FEW_PATHS
                     ? table.storage().resources().cores().inTurn(this::lookUp)
                     : lookUp();
-            isClaimed(state);
+            vacuumed.objectionIn(state);
             resolution.adds().search(removalsToAvoid(state));
             try {
                 singleUse.advance(table.head().peek());
@@ -183,6 +184,7 @@ public final class Committer {
             boolean quick = !checkpointer.isBehind(draft, inlineBytes)
                     && resolution.probesLeft(draft.files())
                             <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
+                    && (vacuumed.isPreparedFor(draft) || isStale(draft))
                     && singleUse.versionsBehind(draft) <= QUICK_VERSIONS
                     && (readCheck == null || readCheck.versionsBehind(draft) <= QUICK_VERSIONS);
             return quick || isDecided(draft);
@@ -249,10 +251,9 @@ public final class Committer {
                     && !draft.epochs().containsKey(options.app())) {
                 throw LedgerlineException.tooLarge("A table remembers the epochs of at most " + MAX_APPS + " apps.");
             }
-            if (isClaimed(draft)) {
-                throw conflict(
-                        "The commit adds a path whose file vacuum has claimed, and may delete at any time. Use a new name.",
-                        draft);
+            String objection = vacuumed.objectionIn(draft);
+            if (objection != null) {
+                throw conflict(objection, draft);
             }
             resolution.requireNoneRevived(draft.files(), removalsToAvoid(draft), draft.version());
             if (draft.definition().root() != null) {
@@ -331,12 +332,6 @@ public final class Committer {
         private boolean isStale(TableState state) {
             return change.runs()
                     .anyMatch(run -> !TableLog.isFresh(state, run.id().bornSlot()));
-        }
-
-        private boolean isClaimed(TableState state) {
-            List<Claim> claims = state.layout().claims();
-            return !claims.isEmpty()
-                    && resolution.adds().meets(claims.stream().map(Claim::ref).toList());
         }
 
         /** Expired records count too, since their files are in the store until vacuum drops both. */

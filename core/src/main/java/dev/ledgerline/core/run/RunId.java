@@ -1,5 +1,6 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.runtime.Platform;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,6 +18,10 @@ public record RunId(long bornSlot, long high, long low) {
     private static final int SLOTS_PER_FOLDER = 4096;
     private static final Pattern NAME =
             Pattern.compile("(?:.*/)?runs/\\d{8,}/(\\d{12,18})-([0-9a-f]{16})([0-9a-f]{16})\\.[^/]+");
+
+    public static RunId random(long bornSlot, Platform platform) {
+        return new RunId(bornSlot, platform.randomLong(), platform.randomLong());
+    }
 
     /** The run that an object belongs to, or null if the name is not a run's. */
     public static @Nullable RunId ofObject(String name) {

@@ -1,7 +1,6 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import java.util.Map;
 import java.util.Objects;
@@ -34,9 +33,12 @@ final class RunOutput implements AutoCloseable {
     private boolean isSettled;
 
     RunOutput(Runs target, long bornSlot, int inlineLimitBytes) {
-        Platform platform = target.resources().platform();
+        this(target, RunId.random(bornSlot, target.resources().platform()), inlineLimitBytes);
+    }
+
+    RunOutput(Runs target, RunId id, int inlineLimitBytes) {
         this.store = target.store();
-        this.id = new RunId(bornSlot, platform.randomLong(), platform.randomLong());
+        this.id = id;
         this.inlineLimitBytes = inlineLimitBytes;
         this.bounds = new PartBounds(target.resources());
     }

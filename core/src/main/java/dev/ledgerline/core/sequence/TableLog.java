@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The parts that read and write one table's log, wired together.
  *
+ * @param dataFiles the table's folder
  * @param term the one term that work on this log may write in; null for background work, which any term of this process will do for
  * @param pin null for background work, which serves whichever table has the name
  */
 public record TableLog(
         String name,
         Storage storage,
+        Store dataFiles,
         Log log,
         Roots roots,
         History history,
@@ -44,6 +46,7 @@ public record TableLog(
         return new TableLog(
                 name,
                 storage,
+                root.under(name),
                 log,
                 roots,
                 history,
@@ -57,12 +60,14 @@ public record TableLog(
 
     /** The same log as one request sees it. */
     public TableLog pinned(TablePin to) {
-        return new TableLog(name, storage, log, roots, history, versions, head, leadership, takeover, term, to);
+        return new TableLog(
+                name, storage, dataFiles, log, roots, history, versions, head, leadership, takeover, term, to);
     }
 
     /** The same log, whose writes are refused once that term has ended, even if this process leads again by then. */
     public TableLog inTerm(Sequencer sequencer) {
-        return new TableLog(name, storage, log, roots, history, versions, head, leadership, takeover, sequencer, pin);
+        return new TableLog(
+                name, storage, dataFiles, log, roots, history, versions, head, leadership, takeover, sequencer, pin);
     }
 
     public Sequencer sequencer() {

@@ -55,7 +55,7 @@ public record Storage(Store store, Runs runs, Resources resources) {
 
     /** A fresh name for something made by a job that began at {@code bornSlot}. */
     public RunId newId(long bornSlot) {
-        return new RunId(bornSlot, platform().randomLong(), platform().randomLong());
+        return RunId.random(bornSlot, platform());
     }
 
     public MaskedRun open(LiveRun run) {

@@ -5,22 +5,26 @@ import dev.ledgerline.core.replay.StoreDates;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Tells the files that were removed from others that have their names: one that was stored after the removal is some
+ * Tells the files that were removed from others that have their names: one that was stored after the removal may be some
  * writer's, who has yet to commit it. Thread-safe.
  */
 final class ClaimedFiles {
-    private static final Logger LOG = LoggerFactory.getLogger(ClaimedFiles.class);
+    enum Finding {
+        DEAD,
+        /** Stored after the removal. */
+        NEWER,
+        ABSENT,
+        /** An imported file lies under the root, and must not be reported as deleted. */
+        ELSEWHERE
+    }
 
-    private final String name;
     private final Storage storage;
     private final Store dataFiles;
     private final boolean hasRoot;
@@ -29,7 +33,6 @@ final class ClaimedFiles {
     /** @param records those of the removals; none if they are no longer known */
     ClaimedFiles(TableLog table, Store dataFiles, TableState state, List<DatedRun> records) {
         this.storage = table.storage();
-        this.name = table.name();
         this.dataFiles = dataFiles;
         this.hasRoot = state.definition().root() != null;
         long removedMillis =
@@ -47,32 +50,20 @@ final class ClaimedFiles {
                 : Long.MAX_VALUE;
     }
 
-    List<String> among(List<String> paths) {
-        if (latestMillis == Long.MAX_VALUE && !hasRoot) {
-            return paths;
-        }
-        boolean[] dead = new boolean[paths.size()];
-        storage.resources().cores().forEachBlocking(dead.length, i -> dead[i] = isDead(paths.get(i)));
-        return IntStream.range(0, dead.length)
-                .filter(i -> dead[i])
-                .mapToObj(paths::get)
-                .toList();
+    Map<String, Finding> among(List<String> paths) {
+        Map<String, Finding> findings = new ConcurrentHashMap<>();
+        storage.resources().cores().forEachBlocking(paths.size(), i -> findings.put(paths.get(i), find(paths.get(i))));
+        return findings;
     }
 
-    private boolean isDead(String path) {
-        if (!Names.isValid(path)) {
-            return true;
+    private Finding find(String path) {
+        if (!Vacuum.isDataFile(path)) {
+            return Finding.ABSENT;
         }
         OptionalLong storedMillis = dataFiles.storedMillis(path);
-        if (storedMillis.isPresent() && storedMillis.getAsLong() > latestMillis) {
-            LOG.warn(
-                    "Vacuum leaves {} in table {}, since it was stored after its removal. Delete it by hand unless a"
-                            + " writer is to commit it.",
-                    path.replaceAll("\\p{Cntrl}", "?"),
-                    name);
-            return false;
+        if (storedMillis.isPresent()) {
+            return storedMillis.getAsLong() > latestMillis ? Finding.NEWER : Finding.DEAD;
         }
-        // An imported file lies under the root, and must not be reported as deleted.
-        return storedMillis.isPresent() || !hasRoot || dataFiles.size(path) >= 0;
+        return dataFiles.size(path) >= 0 ? Finding.DEAD : hasRoot ? Finding.ELSEWHERE : Finding.ABSENT;
     }
 }

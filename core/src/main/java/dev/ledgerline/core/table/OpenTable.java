@@ -36,7 +36,6 @@ final class OpenTable {
     private final TableLog table;
     private final CurrentLeader currentLeader;
     private final Planner planner;
-    private final Store dataFiles;
     private final Store root;
     private final Recovery recovery;
     private final Router router;
@@ -63,7 +62,6 @@ final class OpenTable {
             table.head().serveNoClients();
         }
         this.planner = planner;
-        this.dataFiles = root.under(name);
         this.root = root;
         this.recovery = new Recovery(table);
         BackgroundJobs jobs = BackgroundJobs.of(table, planner, maxTailBytes);
@@ -88,7 +86,7 @@ final class OpenTable {
     }
 
     Store dataFiles() {
-        return dataFiles;
+        return table.dataFiles();
     }
 
     Recovery recovery() {

@@ -23,27 +23,34 @@ import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.table.ClaimedFiles.Finding;
 import dev.ledgerline.core.vacuum.ClaimCopies;
 import dev.ledgerline.core.vacuum.DeadFiles;
 import dev.ledgerline.core.vacuum.LinkedFolders;
-import java.util.ArrayList;
+import dev.ledgerline.core.vacuum.WriteNotes;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the data files whose latest removal has expired, and {@link Orphans}. Their paths are claimed in the log
  * first, and stay so until no delete can be on its way. So neither a vacuum that is paused nor a request that is
- * held up can delete a file that was added again. Thread-safe.
+ * held up can delete a file that was added again. {@link Tombstones} then keep a deleted file from being committed. Thread-safe.
  */
 public final class Vacuum {
+    private static final Logger LOG = LoggerFactory.getLogger(Vacuum.class);
     private static final String METADATA_FOLDER = Storage.FOLDER + "/";
     private static final long RECORDS_PER_ROUND = 1 << 24;
     private static final int DELETES_AT_ONCE = 1000;
@@ -75,9 +82,18 @@ public final class Vacuum {
      * A commit may name a file that no store can hold, which must not stop every later vacuum. And where the file
      * system ignores letter case, it may name an object of the log.
      */
-    private static boolean isDataFile(String path) {
+    static boolean isDataFile(String path) {
         return Names.isValid(path) && !path.regionMatches(true, 0, METADATA_FOLDER, 0, METADATA_FOLDER.length());
     }
+
+    private static MaskedRun only(RoaringBitmap rows, MaskedRun paths) {
+        return new MaskedRun(
+                paths.run(),
+                RowMask.of(RoaringBitmap.flip(rows, 0L, paths.run().ref().rows())));
+    }
+
+    /** The rows whose files were deleted: with every attempt answered, and without. */
+    private record Deletes(RoaringBitmap sent, RoaringBitmap unsettled) {}
 
     private final class Pass {
         private final boolean dryRun;
@@ -120,6 +136,7 @@ public final class Vacuum {
             TableState state = table.current();
             for (Claim left : state.layout().claims()) {
                 if (left.status() != Claim.Status.SPENT
+                        && !left.isTombstone()
                         && (dryRun
                                 || router.send(new Request.ShareClaim(left.ref().id())) != Request.NOTHING)) {
                     // Whoever made the claim, only what the table does not know goes.
@@ -141,6 +158,7 @@ public final class Vacuum {
                 requireNoRefusalSince(refusedBefore);
             });
             if (!dryRun) {
+                new Tombstones(table, router).dropExpired();
                 new ClaimCopies(storage).keep(table.current());
             }
             requireNoRefusalSince(0);
@@ -207,50 +225,68 @@ public final class Vacuum {
 
         private void finish(RunRef claim, MaskedRun dead, ClaimedFiles removed) {
             long refusedBefore = refusedBatches.get();
-            RoaringBitmap unsettled = delete(dead, removed);
-            if (refusedBatches.get() > refusedBefore) {
+            Deletes deletes = delete(dead, removed);
+            if (dryRun || refusedBatches.get() > refusedBefore) {
                 // The next vacuum shares the claim, which then lasts.
                 return;
             }
-            if (!unsettled.isEmpty()) {
+            if (!deletes.unsettled().isEmpty()) {
                 // A delete of these may still be on its way, so they never become free.
-                RunRef lasting = new LastingClaims(storage, router)
-                        .make(
-                                new MaskedRun(
-                                        dead.run(),
-                                        RowMask.of(RoaringBitmap.flip(
-                                                unsettled, 0L, dead.run().ref().rows()))),
-                                table.current());
+                RunRef lasting =
+                        new LastingClaims(storage, router).make(only(deletes.unsettled(), dead), table.current());
                 router.send(new Request.FinishClaim(lasting.id()));
             }
-            if (!dryRun) {
-                router.send(new Request.FinishClaim(claim.id()));
+            if (!deletes.sent().isEmpty()) {
+                new Tombstones(table, router).add(only(deletes.sent(), dead));
+            }
+            router.send(new Request.FinishClaim(claim.id()));
+        }
+
+        private Deletes delete(MaskedRun paths, ClaimedFiles removed) {
+            Deletes deletes = new Deletes(new RoaringBitmap(), new RoaringBitmap());
+            KeyMerge entries = new KeyMerge(List.of(paths), 1 << 16);
+            Map<String, Integer> rows = new LinkedHashMap<>();
+            for (boolean more = true; more; rows.clear()) {
+                while (more && rows.size() < DELETES_AT_ONCE * BATCHES_AT_ONCE) {
+                    more = entries.advance();
+                    if (more) {
+                        rows.put(entries.cursor().path(), entries.cursor().row());
+                    }
+                }
+                List<String> batch = LinkedFolders.leaveOut(List.copyOf(rows.keySet()), dataFiles);
+                Map<String, Finding> findings = removed.among(batch);
+                Function<Finding, List<String>> those = finding -> batch.stream()
+                        .filter(path -> findings.get(path) == finding)
+                        .toList();
+                List<String> dead = those.apply(Finding.DEAD);
+                Set<String> inDoubt = flush(dead);
+                rows.forEach((path, row) -> {
+                    if (findings.get(path) == Finding.DEAD) {
+                        (inDoubt.contains(path) ? deletes.unsettled() : deletes.sent()).add(row);
+                    }
+                });
+                // No delete goes out for these, since it could only hit a new file.
+                report(those.apply(Finding.ABSENT));
+                putOff(those.apply(Finding.NEWER));
+            }
+            return deletes;
+        }
+
+        /** Such a file is a writer's, or was dated anew by a copy. If no commit comes for it, it goes as an orphan. */
+        private void putOff(List<String> newer) {
+            if (!dryRun && !newer.isEmpty()) {
+                new WriteNotes(dataFiles, storage.platform())
+                        .write(table.current().id(), newer);
+                LOG.info(
+                        "Vacuum leaves {} files of {} for another day, since they were stored after their removal.",
+                        newer.size(),
+                        table.name());
             }
         }
 
-        /** Returns the rows of those for which an attempt went unanswered. */
-        private RoaringBitmap delete(MaskedRun paths, ClaimedFiles removed) {
-            RoaringBitmap unsettled = new RoaringBitmap();
-            KeyMerge entries = new KeyMerge(List.of(paths), 1 << 16);
-            List<String> batch = new ArrayList<>();
-            int[] rows = new int[DELETES_AT_ONCE * BATCHES_AT_ONCE];
-            for (boolean more = true; more; ) {
-                batch.clear();
-                while (more && batch.size() < rows.length) {
-                    more = entries.advance();
-                    if (more) {
-                        rows[batch.size()] = entries.cursor().row();
-                        batch.add(entries.cursor().path());
-                    }
-                }
-                Set<String> inDoubt = flush(removed.among(LinkedFolders.leaveOut(batch, dataFiles)));
-                for (int i = 0; i < batch.size(); i++) {
-                    if (inDoubt.contains(batch.get(i))) {
-                        unsettled.add(rows[i]);
-                    }
-                }
-            }
-            return unsettled;
+        private void report(List<String> gone) {
+            gone.forEach(deleted);
+            files += gone.size();
         }
 
         /** Returns the paths for which an attempt went unanswered. */
@@ -259,8 +295,7 @@ public final class Vacuum {
             Set<String> unsettled = dryRun
                     ? Set.of()
                     : deleteSideBySide(paths.stream().filter(Vacuum::isDataFile).toList(), refused);
-            paths.stream().filter(path -> !refused.contains(path)).forEach(deleted);
-            files += paths.size() - refused.size();
+            report(paths.stream().filter(path -> !refused.contains(path)).toList());
             return unsettled;
         }
 

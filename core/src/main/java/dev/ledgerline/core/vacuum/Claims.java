@@ -29,13 +29,29 @@ public final class Claims {
 
     /**
      * Exchanges expired removal records for a claim on the dead paths among them, or spent claims for one that holds
-     * their paths and more.
+     * their paths and more. A tombstone takes the place of those of {@code consumed} that are left, and is never refused.
      *
      * @throws LedgerlineException {@code conflict} if one of the paths has been added or removed again, or the records
      *     have changed
      */
     public void claim(List<RunId> consumed, @Nullable RunRef dead) {
-        table.sequencer().submit(new NewClaim(consumed, dead));
+        table.sequencer()
+                .submit(
+                        dead != null && Claim.of(dead).isTombstone()
+                                ? draft -> withTombstone(draft, consumed, Claim.of(dead))
+                                : new NewClaim(consumed, dead));
+    }
+
+    private List<Entry> withTombstone(TableState draft, List<RunId> replaced, Claim tombstone) {
+        List<Claim> claims =
+                new ArrayList<>(draft.requireTable(table.name()).layout().claims());
+        if (claims.contains(tombstone)) {
+            return List.of();
+        }
+        TableLog.requireFresh(draft, tombstone.ref().id().bornSlot());
+        claims.removeIf(claim -> replaced.contains(claim.ref().id()));
+        claims.add(tombstone);
+        return List.of(new Entry.Claimed(List.of(), claims, 0));
     }
 
     /** Lets the caller finish another vacuum's claim. Returns false if that one has finished it. */
@@ -48,9 +64,13 @@ public final class Claims {
         return shared.get();
     }
 
-    /** Notes that the claim's files are gone. */
+    /** Notes that the claim's files are gone, or drops a tombstone. */
     public void finish(RunId id) {
-        change(id, claim -> claim.status() == Claim.Status.OWNED ? null : new Claim(claim.ref(), Claim.Status.SPENT));
+        change(
+                id,
+                claim -> claim.status() == Claim.Status.OWNED || claim.isTombstone()
+                        ? null
+                        : new Claim(claim.ref(), Claim.Status.SPENT));
     }
 
     private void change(RunId id, Function<Claim, @Nullable Claim> next) {
@@ -111,7 +131,7 @@ public final class Claims {
                         "The table changed under the vacuum. Run it again.", draft.version());
             }
             if (dead != null) {
-                claims.add(new Claim(dead, Claim.Status.OWNED));
+                claims.add(Claim.of(dead));
             }
             return List.of(new Entry.Claimed(DatedRun.ids(records), claims, oldestVersion));
         }

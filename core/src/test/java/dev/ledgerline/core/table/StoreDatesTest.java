@@ -2,7 +2,7 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
@@ -11,6 +11,7 @@ import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.vacuum.WriteNotes;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +40,16 @@ class StoreDatesTest {
 
     private long vacuum() {
         return node.table().vacuum().run(false, path -> {}).files();
+    }
+
+    private void addAgain() {
+        node.send(Edit.add("file-1", 1), CommitOptions.NONE);
+    }
+
+    private void removeAndVacuum(String path) {
+        node.commit(Edit.remove(path));
+        cluster.clock.advance(LONGER);
+        assertThat(vacuum()).isOne();
     }
 
     private void storeAgain(String path) {
@@ -90,14 +101,17 @@ class StoreDatesTest {
     }
 
     @Test
-    @KnownBug("copied-dead-files-are-left")
-    void soIsOneThatIsCopiedAfterItsRemoval() {
+    void soIsOneThatIsCopiedAfterItsRemovalOnceNoCommitHasComeForADay() {
         removeAsASecondPassBringsIt();
         cluster.clock.advance(Duration.ofMinutes(1));
         storeAgain("file-1");
         cluster.clock.advance(LONGER);
+        assertThat(vacuum()).isZero();
+        cluster.clock.advance(WriteNotes.PATIENCE.plusMinutes(1));
 
         assertThat(vacuum()).isOne();
+        assertThat(cluster.hasDataFile("file-1")).isFalse();
+        assertRefused(ErrorCode.CONFLICT, this::addAgain);
     }
 
     @Test
@@ -108,7 +122,9 @@ class StoreDatesTest {
 
         assertThat(vacuum()).isZero();
 
-        node.send(Edit.add("file-1", 1), CommitOptions.NONE);
+        addAgain();
+        cluster.clock.advance(WriteNotes.PATIENCE.plusMinutes(1));
+        assertThat(vacuum()).isZero();
         assertThat(cluster.hasDataFile("file-1")).isTrue();
     }
 
@@ -124,16 +140,55 @@ class StoreDatesTest {
     }
 
     @Test
-    @KnownBug("new-file-under-a-dead-name")
-    void soIsOneThatIsStoredWhileVacuumDeletesThatName() {
+    void aNewFileThatVacuumDeletedUnderADeadNameCannotBeCommittedUntilItIsBack() {
         node.commit(Edit.remove("file-1"));
         cluster.clock.advance(LONGER);
         node.pauseAt(Kind.DELETE.of("file-1"), () -> storeAgain("file-1"));
         vacuum();
+        cluster.clock.advance(Duration.ofDays(6));
+        node.commit(Edit.add("other", 1));
+        removeAndVacuum("other");
 
-        Throwable refusal = catchThrowable(() -> node.send(Edit.add("file-1", 1), CommitOptions.NONE));
+        assertRefused(ErrorCode.CONFLICT, this::addAgain);
+        storeAgain("file-1");
+        addAgain();
+    }
 
-        assertThat(refusal != null || cluster.hasDataFile("file-1")).isTrue();
+    @Test
+    void aPathThatHadNoFileIsNeitherDeletedNorRefused() {
+        node.commit(Edit.remove("file-1"));
+        cluster.store.delete(List.of("t/file-1"));
+        node.pauseAt(Kind.DELETE.of("file-1"), () -> fail("This could only hit a new file."));
+        cluster.clock.advance(LONGER);
+
+        assertThat(vacuum()).isOne();
+        addAgain();
+    }
+
+    @Test
+    void tombstonesDoNotPileUp() {
+        for (int day = 0; day < 30; day++) {
+            node.commit(Edit.add("day-" + day, 1));
+            removeAndVacuum("day-" + day);
+            cluster.clock.advance(Duration.ofDays(1));
+            assertThat(node.table().log().current().layout().claims()).hasSizeBetween(1, 2);
+        }
+        cluster.clock.advance(Duration.ofDays(14));
+        vacuum();
+
+        assertThat(node.table().log().current().layout().claims()).isEmpty();
+    }
+
+    @Test
+    @KnownBug("write-token-can-have-files-deleted")
+    void aStrangersFileSurvivesBeingAddedAndRemoved() {
+        cluster.store.create("t/notes.txt");
+        node.send(Edit.add("notes.txt", 1), CommitOptions.NONE);
+        node.send(Edit.remove("notes.txt"), CommitOptions.NONE);
+        cluster.clock.advance(LONGER);
+        vacuum();
+
+        assertThat(cluster.hasDataFile("notes.txt")).isTrue();
     }
 
     @Test
