@@ -10,8 +10,9 @@ were whole.
 **Cause.** Once it has met damage, a replay looks for every run of a root in the store before it trusts that root. Such
 a root holds inline runs, which are not in the store.
 
-**Fix.** Inline runs are not looked for.
+**Fix.** Inline runs are not looked for. The same mistake made such a replay pass over the layout of a `Repaired` entry, and keep a
+right but private one, which called for another repair.
 
-**Test.** `SimulationTest`, whose seed 99 fails without the fix.
+**Test.** `SimulationTest`, whose seed 99 fails without the fix, and `RepairEntryTest`.
 
 **Cost.** None.

@@ -5,6 +5,8 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Snapshot;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -54,6 +56,12 @@ public record Layout(
     public Stream<RunId> named() {
         return Stream.concat(
                 files.runs().stream().flatMap(LiveRun::named), records().map(RunRef::id));
+    }
+
+    /** Those of {@link #named} that are objects of the store. Unfolded runs are carried by whatever holds this. */
+    public Stream<RunId> stored() {
+        Set<RunId> carried = runs().filter(RunRef::isInline).map(RunRef::id).collect(Collectors.toSet());
+        return named().filter(id -> !carried.contains(id));
     }
 
     /** The memory taken by commits that no checkpoint has folded yet. */

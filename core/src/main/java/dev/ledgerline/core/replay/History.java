@@ -6,7 +6,6 @@ import dev.ledgerline.core.log.SlotReader;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
@@ -22,7 +21,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -259,17 +257,7 @@ public final class History {
         CorruptException problem;
         try {
             TableState root = roots.read(name);
-            // A root that was written after a takeover carries its unfolded runs, which are no objects to be missed.
-            Set<RunId> carried = root.layout()
-                    .runs()
-                    .filter(RunRef::isInline)
-                    .map(RunRef::id)
-                    .collect(Collectors.toSet());
-            Optional<RunId> damaged = root.layout()
-                    .named()
-                    .filter(id -> !carried.contains(id))
-                    .filter(avoided)
-                    .findFirst();
+            Optional<RunId> damaged = root.layout().stored().filter(avoided).findFirst();
             if (damaged.isEmpty()) {
                 return Optional.of(root);
             }

@@ -114,7 +114,7 @@ public final class Transitions {
             return state.withUpkeep(upkeep.checkpointed(root.version(), root.slot()));
         } else if (entry instanceof Entry.Repaired repaired) {
             TableState noted = state.withUpkeep(upkeep.repaired(state.slot()).avoiding(repaired.damaged()));
-            return repaired.layout().named().anyMatch(avoided)
+            return repaired.layout().stored().anyMatch(avoided)
                     ? diverge(noted)
                     : noted.withLayout(repaired.layout())
                             .withUpkeep(noted.upkeep().converged());

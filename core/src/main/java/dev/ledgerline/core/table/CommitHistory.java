@@ -43,7 +43,19 @@ final class CommitHistory {
         return found;
     }
 
+    /** Like {@link #readable}, but never passes a list off as whole that lost slots have cut short. */
     List<CommitInfo> history(TableState head, long beforeVersion, int limit) {
+        List<CommitInfo> commits = readable(head, beforeVersion, limit);
+        long next = Math.min(head.version(), Math.max(0, beforeVersion) - 1) - commits.size();
+        if (commits.size() < limit
+                && next >= head.oldestVersion()
+                && table.versions().lacksRetained(head)) {
+            table.versions().requireKept(head, next);
+        }
+        return commits;
+    }
+
+    List<CommitInfo> readable(TableState head, long beforeVersion, int limit) {
         long last = Math.min(head.version(), Math.max(0, beforeVersion) - 1);
         long first = Math.max(table.versions().oldestRetained(head), last - limit + 1);
         Deque<CommitInfo> commits = new ArrayDeque<>();

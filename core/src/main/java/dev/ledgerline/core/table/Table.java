@@ -254,6 +254,11 @@ public final class Table {
         return withHead(head -> history.history(head, beforeVersion, limit));
     }
 
+    /** Like {@link #history}, for a reader that can do without the versions whose slots the store has lost. */
+    public List<CommitInfo> readableHistory(long beforeVersion, int limit) {
+        return withHead(head -> history.readable(head, beforeVersion, limit));
+    }
+
     /** How many columns there were at the retained version {@code first}, and after each alter up to {@code last}. */
     public NavigableMap<Long, Integer> columnCounts(long first, long last) {
         NavigableMap<Long, Integer> counts = new TreeMap<>();

@@ -10,6 +10,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.store.MemoryStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -138,6 +139,30 @@ class PointInTimeTest {
         lost.forEach(name -> fixture.store.create(name, ByteBuffer.wrap(requireNonNull(point.objects.read(name)))));
         assertThat(fixture.table().verify().problems()).isEmpty();
         assertThat(fixture.table().commitAt(1).info().version()).isOne();
+    }
+
+    @Test
+    void historyLeavesOutNoRetainedVersionWhoseSlotIsLost() {
+        live(5);
+        long oldestRoot = fixture.table()
+                .log()
+                .roots()
+                .newestFirst()
+                .mapToLong(RootName::slot)
+                .min()
+                .orElseThrow();
+        fixture.store.delete(fixture.objects("log/").stream()
+                .sorted()
+                .limit(oldestRoot)
+                .skip(1)
+                .toList());
+        fixture.restart();
+
+        assertRefused(ErrorCode.CORRUPT, () -> fixture.table().history(Long.MAX_VALUE, 100));
+        assertRefused(ErrorCode.CORRUPT, () -> fixture.table().history(3, 1));
+        assertThat(fixture.table().history(Long.MAX_VALUE, 5)).hasSize(5);
+        assertThat(fixture.table().history(0, 5)).isEmpty();
+        assertThat(fixture.table().readableHistory(Long.MAX_VALUE, 100)).hasSize(30);
     }
 
     @Test

@@ -133,7 +133,7 @@ final class TableMetadata {
                 // To Iceberg's cleanup every data file would be an orphan.
                 .put("gc.enabled", "false");
         metadata.putObject("refs").putObject("main").put("type", "branch").put("snapshot-id", info.version());
-        List<ObjectNode> snapshots = snapshots(table.history(info.version() + 1, mostSnapshots));
+        List<ObjectNode> snapshots = snapshots(table.readableHistory(info.version() + 1, mostSnapshots));
         metadata.putArray("snapshots").addAll(snapshots);
         ArrayNode log = metadata.putArray("snapshot-log");
         snapshots.forEach(snapshot -> log.add(snapshot.deepCopy().retain("snapshot-id", "timestamp-ms")));
