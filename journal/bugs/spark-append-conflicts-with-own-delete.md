@@ -16,5 +16,4 @@ that it read.
 **Test.** `ReadsOfTheTargetTest.rowsThatWereKeptAndDeletedCanBeAppendedAgain`. `twoInsertsOfAnAbsentKeyNeverLeaveItTwice` now
 inserts with `MERGE`.
 
-**Cost.** As in the last release, a plain append of keys that a checkpointed query found absent is not checked against other
-writers, so two such jobs can both add a key. `MERGE` is checked.
+**Cost.** Such appends went unchecked, until [a later fix](spark-append-forgets-what-a-checkpoint-read.md) told own commits from others.

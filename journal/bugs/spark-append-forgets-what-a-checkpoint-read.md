@@ -1,15 +1,22 @@
-# A plain append does not conflict on what its checkpointed rows read
+# A plain append did not conflict on what its checkpointed rows read
 
-Open. What is left of clients/07. Breaks E3.
+Fixed. What was left of clients/07. Breaks E3.
 
 **Found by** the independent review of [the fix for appends](spark-append-conflicts-with-own-delete.md).
 
-**How it showed.** Two jobs each find a key absent, keep the result as a checkpoint or an RDD, and append it. Both succeed, and the
-key is there twice, as in 0.2.0.
+**How it showed.** Two jobs each found a key absent, kept the result as a checkpoint or an RDD, and appended it. Both succeeded, and the
+key was there twice, as in 0.2.0.
 
-**Cause.** An append is checked only if its own plan scans the target.
+**Cause.** An append was checked only if its own plan scanned the target.
 
-**Test.** `ReadsOfTheTargetTest.twoPlainAppendsOfAnAbsentKeyNeverLeaveItTwice`, expected to fail.
+**Fix.** It states the version that its rows read, moved past its application's own commits if only appends lie between. If the
+application has removed files since the read, it states none, since its rows may be their only copy.
 
-**Tried and failed.** Following checkpoints and RDDs for appends stopped this, but then a job that keeps rows, deletes them and
-appends them again conflicted with its own delete, and was left without them. That was worse, and was undone.
+**Test.** `ReadsOfTheTargetTest.twoPlainAppendsOfAnAbsentKeyNeverLeaveItTwice`, whose winner is now another process, and
+`appendsFromOneCheckpointPassEachOtherAndOthersAppends`.
+
+**Cost.** Such an append can get `conflict` from another application's merge or delete, and shows as `merge` in the history. Two
+threads of one application are not checked against each other.
+
+**Tried and failed.** Counting the application's own commits. A job that kept rows, deleted them and appended them again was left
+without them.

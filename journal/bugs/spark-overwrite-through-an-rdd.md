@@ -12,7 +12,7 @@ version.
 
 **Fix.** `Provenance` follows an RDD's lineage to the scans, and listens to Spark to note what each checkpoint read before
 its lineage is cut. An overwrite from two versions of its table is refused,
-since neither choice of files is right. [Some ways remain](spark-rows-that-lose-their-origin.md) on which Spark keeps no
+since neither choice of files is right. [Another guard](spark-rows-that-lose-their-origin.md) covers the ways on which Spark keeps no
 trace.
 
 **Test.** `ReadsOfTheTargetTest`, for seven ways.

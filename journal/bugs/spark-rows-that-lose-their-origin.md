@@ -1,19 +1,27 @@
-# Spark rows that have lost their origin count as new rows
+# Spark rows that had lost their origin counted as new rows
 
-Open. Found while fixing clients/06. Breaks E4.
+Fixed. Found while fixing clients/06. Breaks E4, E3.
 
 **Found by** the author, by reading. An independent test showed the broadcast case, with default settings.
 
-**How it showed.** Rows are collected to the driver and made into a frame again, another process appends, and the frame
-overwrites the table. The appended rows are removed.
+**How it showed.** Rows were collected to the driver and made into a frame again, another process appended, and the frame
+overwrote the table. The appended rows were removed. A `MERGE` of such rows undid an update.
 
 **Cause.** Nothing in Spark links such a frame to the table. The same holds for PySpark's `.rdd`, which runs no
 query that a listener hears of, if the table is only on the broadcast side of a join, if Spark drops its empty result, or if
 that RDD is itself checkpointed.
 
-**Test.** `ReadsOfTheTargetTest.anOverwriteFromCollectedRowsKeepsWhatWasAppendedSince` and
-`anOverwriteFromABroadcastBehindAnRddKeepsWhatWasAppendedSince`, marked as known bugs.
+**Fix.** One guard in place of more tracing. `TableMemory` keeps each read whose rows left Spark's sight, and the
+application's own versions. A statement with rows of unknown origin is refused if what such a read saw had changed before the
+statement's own version. A read stops counting for later frames once the program has read the same again. After a refusal any new read
+will do, or `REFRESH TABLE`, so no conflict repeats for ever.
 
-**Tried and failed.** By reasoning only. Taking the last version that the application read would keep rows that an overwrite
-with unrelated data must remove. Refusing whenever the table has changed since any read would refuse ordinary overwrites. The
-two cases look the same to a connector.
+**Test.** `UntracedRowsTest`. It replaces two tests that expected the appended row to be kept without a conflict.
+
+**Cost.** An overwrite or a `MERGE` of unrelated rows from the program can get `conflict`, if the application has collected rows
+of the table and another has changed them since. The check reads the history since then, and two plans for each stretch of others'
+commits. Past 100 stretches, or the retention, it refuses unseen. Rows that come back from files or another table, or as
+literals, are new rows, and collected rows are not guarded against their own application's later statements.
+
+**Tried and failed.** By reasoning only. Taking the last version that the application read as the one to replace would keep rows
+that an overwrite with unrelated data must remove, and any `count()` in between would hide the loss.

@@ -10,7 +10,7 @@ Fixed. Found after the fix of clients/07. Breaks E3, B3.
 **Cause.** A batch comes as an RDD, and a broadcast is no part of an RDD's lineage.
 
 **Fix.** In `foreachBatch`, a statement that reads an RDD also counts as having read what the stream's micro-batch read.
-The same cause [remains](spark-rows-that-lose-their-origin.md) behind PySpark's `.rdd`.
+The same cause [had to be fixed](spark-rows-that-lose-their-origin.md) behind PySpark's `.rdd`.
 
 **Test.** `ReadsOfTheTargetTest.aStreamThatIsJoinedWithItsTargetUndoesNoUpdate` and
 `aStreamThatIsJoinedWithItsTargetBuildsOnItsOwnBatches`.

@@ -54,6 +54,10 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
                 new TableStore(table).discard(written);
             }
         } else {
+            // A stream runs beside the program, like another writer.
+            if (options.app() == null) {
+                Provenance.memory(table).committed(result.version(), change.removeCount() > 0);
+            }
             new TableStore(table).withdraw(Handle.notes(written));
         }
     }

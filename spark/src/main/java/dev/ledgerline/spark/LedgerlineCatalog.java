@@ -158,6 +158,16 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         return loadTable(table);
     }
 
+    /** REFRESH TABLE is how a program says that rows which were refused do not rest on its earlier reads. */
+    @Override
+    public void invalidateTable(Identifier table) {
+        if (tableExists(table)) {
+            Provenance.memory(load(table, At.newest(), LedgerlineTable.Purpose.READ)
+                            .ref())
+                    .forgetRefused();
+        }
+    }
+
     @Override
     public boolean dropTable(Identifier table) {
         if (!tableExists(table)) {

@@ -140,13 +140,10 @@ final class LedgerlineTable
         return new LedgerlineWrite(this, info, this::appending);
     }
 
-    /**
-     * Spark runs a MERGE that only inserts as an append, which shows only in that it scans its own target. Rows that
-     * were made earlier are plainly appended, since the job may have deleted their originals by now.
-     */
+    /** Spark runs a MERGE that only inserts as an append, which shows only in that it scans its own target. */
     private Effect appending() {
         if (!RunningStatement.scans(ref)) {
-            return Effect.append();
+            return new EarlierRows(ref).appending();
         }
         return RunningStatement.read(ref)
                 .map(read -> Effect.appendAfterReading(read.oldest()))
@@ -178,6 +175,7 @@ final class LedgerlineTable
     Effect overwriting(Predicate[] predicates) {
         Read read = RunningStatement.read(ref).orElse(null);
         if (read == null) {
+            new EarlierRows(ref).requireComplete(new Conditions(layout).toSql(predicates));
             return removing("overwrite", ref, predicates);
         }
         if (read.oldest() != read.newest()) {
@@ -187,6 +185,7 @@ final class LedgerlineTable
                             + " committed. Make them again from one version.",
                     read.newest());
         }
+        new EarlierRows(ref.at(read.oldest())).requireUnchanged();
         return removing("overwrite", ref.at(read.oldest()), predicates).alsoReading(read);
     }
 

@@ -84,8 +84,8 @@ final class PlanBuilder implements SupportsPushDownCatalystFilters, SupportsPush
 
     @Override
     public Scan build() {
-        Provenance.watch(table.ref());
         FileSelection files = FileSelection.plan(table.ref(), conditions.toSql(filters), options);
+        Provenance.watch(files, columns);
         if (rewrite != null) {
             return rewrite.scanOf(files, new ReadColumns(table.layout(), columns));
         }

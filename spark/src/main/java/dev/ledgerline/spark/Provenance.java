@@ -14,35 +14,44 @@ import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.regex.Pattern;
 import org.apache.spark.SparkContext;
+import org.apache.spark.rdd.CheckpointRDD;
+import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.scheduler.SparkListenerJobStart;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
+import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.execution.ExternalRDD;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.SQLExecutionRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd;
+import org.apache.spark.sql.types.StructType;
 import org.apache.spark.storage.RDDInfo;
 
 /**
  * Finds the versions of tables that a query's rows were made from, apart from time travel.
  *
  * <p>A plan shows them unless the rows went through an RDD. Its lineage shows them unless a checkpoint has cut it. So
- * this listens to Spark, and notes what a query read when that query becomes an RDD.
+ * this listens to Spark, and notes what a query read when that query becomes an RDD. Where even that shows
+ * nothing, the rows are {@link Source.Untraced}, and a {@link TableMemory} has the reads that they may rest on.
  */
 final class Provenance extends SparkListener {
     private static final Map<SparkContext, Provenance> LISTENING = new WeakHashMap<>();
 
     /** Spark's names for the executions that turn a query into an RDD. */
     private static final Set<String> MAKE_RDDS = Set.of("checkpoint", "localCheckpoint", "rdd");
+
+    /** And for those whose rows the program can take. */
+    private static final Pattern HAND_OVER_ROWS = Pattern.compile("(collect|head|tail|to.*Iterator|reduce|rdd).*");
 
     private static final long LONGEST_WAIT_SECONDS = 60;
 
@@ -54,17 +63,35 @@ final class Provenance extends SparkListener {
         }
     }
 
-    private final Set<String> scannedTableIds = ConcurrentHashMap.newKeySet();
-    private final Map<Integer, Set<TableRef>> sourcesByRdd = new ConcurrentHashMap<>();
+    private final Map<String, TableMemory> memories = new ConcurrentHashMap<>();
+    private final Map<Integer, Set<Source>> sourcesByRdd = new ConcurrentHashMap<>();
 
     /** An eager checkpoint's job is heard of before its query. */
     private final Map<String, List<RDDInfo>> lastJobByExecution = new HashMap<>();
 
     private Provenance() {}
 
-    /** Comes before any scan of the table. */
-    static void watch(TableRef table) {
-        of(SparkSession.active().sparkContext()).scannedTableIds.add(table.id());
+    /** Comes before any scan of the table. One that is planned outside an execution will end unannounced. */
+    static void watch(FileSelection files, StructType columns) {
+        TableRef table = files.table();
+        TableMemory memory = memory(table);
+        if (table.isTimeTravel()) {
+            return;
+        }
+        memory.scanning(table.version());
+        if (RunningStatement.find().isEmpty()) {
+            for (Source.Way way : Source.Way.values()) {
+                memory.add(new Look(way, table.version(), files.where(), Set.of(columns.fieldNames()), false));
+            }
+        }
+    }
+
+    static TableMemory memory(TableRef table) {
+        return of(SparkSession.active().sparkContext()).memoryOf(table);
+    }
+
+    private TableMemory memoryOf(TableRef table) {
+        return memories.computeIfAbsent(table.id(), unused -> new TableMemory());
     }
 
     private static synchronized Provenance of(SparkContext spark) {
@@ -76,16 +103,31 @@ final class Provenance extends SparkListener {
         });
     }
 
-    /** The versions of one table behind a query. */
-    static Set<TableRef> of(QueryExecution query, String tableId) {
+    /** What is behind a query that writes to {@code target}. */
+    static Set<Source> of(QueryExecution query, TableRef target) {
         SparkContext spark = query.sparkSession().sparkContext();
         Provenance known = of(spark);
-        if (known.scannedTableIds.contains(tableId) && readsRdds(query)) {
+        if (known.memoryOf(target).isScanned()
+                && (readsRdds(query)
+                        || Trees.nodes(query.normalized(), LeafNode.class).stream()
+                                .anyMatch(Provenance::isFromProgram))) {
             catchUp(spark);
         }
-        return known.sourcesOf(query).stream()
-                .filter(source -> source.id().equals(tableId))
-                .collect(Collectors.toSet());
+        return known.sourcesOf(query);
+    }
+
+    /** The VALUES of a statement have a line in its text. */
+    private static boolean isFromProgram(LeafNode leaf) {
+        return leaf instanceof LocalRelation rows && rows.origin().line().isEmpty();
+    }
+
+    private static Source untraced(Source.Way way, LeafNode leaf) {
+        return new Source.Untraced(
+                way,
+                Trees.list(((org.apache.spark.sql.catalyst.plans.logical.LogicalPlan) leaf).output()).stream()
+                        .mapToLong(column -> column.exprId().id())
+                        .max()
+                        .orElse(Long.MAX_VALUE));
     }
 
     static boolean readsRdds(QueryExecution query) {
@@ -107,22 +149,24 @@ final class Provenance extends SparkListener {
                 ErrorCode.BUSY, "Spark did not tell which version these rows were made from. Nothing was committed.");
     }
 
-    private Set<TableRef> sourcesOf(QueryExecution query) {
-        Set<TableRef> sources = new HashSet<>();
+    private Set<Source> sourcesOf(QueryExecution query) {
+        Set<Source> sources = new HashSet<>();
         for (LeafNode leaf : Trees.nodes(query.normalized(), LeafNode.class)) {
             if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof LedgerlineTable table) {
                 sources.add(table.ref());
             } else if (leaf instanceof LogicalRDD rows) {
-                addSources(rows.rdd(), sources);
+                addSources(leaf, rows.rdd(), sources);
             } else if (leaf instanceof ExternalRDD<?> objects) {
-                addSources(objects.rdd(), sources);
+                addSources(leaf, objects.rdd(), sources);
+            } else if (isFromProgram(leaf)) {
+                sources.add(untraced(Source.Way.DRIVER, leaf));
             }
         }
-        sources.removeIf(TableRef::isTimeTravel);
+        sources.removeIf(source -> source instanceof TableRef table && table.isTimeTravel());
         return sources;
     }
 
-    private void addSources(RDD<?> rows, Set<TableRef> sources) {
+    private void addSources(LeafNode leaf, RDD<?> rows, Set<Source> sources) {
         Set<Integer> seen = new HashSet<>();
         Deque<RDD<?>> lineage = new ArrayDeque<>(List.of(rows));
         while (!lineage.isEmpty()) {
@@ -138,8 +182,23 @@ final class Provenance extends SparkListener {
                     && task.inputPartitions().head() instanceof Slice slice) {
                 sources.add(slice.table());
             }
-            Trees.list(rdd.dependencies()).forEach(parent -> lineage.push(parent.rdd()));
+            if (rdd instanceof ParallelCollectionRDD) {
+                sources.add(untraced(Source.Way.DRIVER, leaf));
+            } else if (rdd instanceof SQLExecutionRDD query && !isNoted(query.sqlRDD())) {
+                sources.add(untraced(Source.Way.RDD, leaf));
+            }
+            for (var parent : Trees.list(rdd.dependencies())) {
+                lineage.push(parent.rdd());
+                if (parent.rdd() instanceof CheckpointRDD && !isNoted(rdd)) {
+                    sources.add(untraced(Source.Way.DRIVER, leaf));
+                    sources.add(untraced(Source.Way.RDD, leaf));
+                }
+            }
         }
+    }
+
+    private boolean isNoted(RDD<?> rdd) {
+        return sourcesByRdd.containsKey(rdd.id());
     }
 
     @Override
@@ -167,14 +226,24 @@ final class Provenance extends SparkListener {
                 note(end.qe().executedPlan().execute().id(), sourcesOf(end.qe()));
                 passDown(lastJob == null ? List.of() : lastJob);
             }
+            if (end.executionFailure().isEmpty()
+                    && end.executionName()
+                            .exists(name -> HAND_OVER_ROWS.matcher(name).matches())
+                    && !Scans.onlyPrints(end.qe())) {
+                for (Source source : sourcesOf(end.qe())) {
+                    if (source instanceof TableRef table) {
+                        memoryOf(table).add(Scans.look(end.qe(), table));
+                    }
+                }
+            }
         }
     }
 
     /** Notes the sources of the RDDs whose lineage a job may cut: those that it stores, and its last. */
     private void passDown(List<RDDInfo> parentsFirst) {
-        Map<Integer, Set<TableRef>> found = new HashMap<>();
+        Map<Integer, Set<Source>> found = new HashMap<>();
         for (RDDInfo rdd : parentsFirst) {
-            Set<TableRef> sources = new HashSet<>(sourcesByRdd.getOrDefault(rdd.id(), Set.of()));
+            Set<Source> sources = new HashSet<>(sourcesByRdd.getOrDefault(rdd.id(), Set.of()));
             Trees.list(rdd.parentIds())
                     .forEach(parent -> sources.addAll(found.getOrDefault((Integer) parent, Set.of())));
             found.put(rdd.id(), sources);
@@ -185,7 +254,7 @@ final class Provenance extends SparkListener {
         }
     }
 
-    private void note(int rdd, Set<TableRef> sources) {
+    private void note(int rdd, Set<Source> sources) {
         if (!sources.isEmpty()) {
             sourcesByRdd.put(rdd, Set.copyOf(sources));
         }

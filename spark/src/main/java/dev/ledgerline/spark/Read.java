@@ -26,6 +26,10 @@ record Read(long oldest, long newest, @Nullable String where) {
                 anyOf(Arrays.asList(where, other.where)));
     }
 
+    static @Nullable String both(@Nullable String one, @Nullable String other) {
+        return one == null ? other : other == null ? one : "(" + one + ") AND (" + other + ")";
+    }
+
     /** A condition that covers each of these. */
     static @Nullable String anyOf(List<@Nullable String> conditions) {
         return conditions.isEmpty() || conditions.stream().anyMatch(Objects::isNull)

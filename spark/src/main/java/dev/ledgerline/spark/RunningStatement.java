@@ -4,16 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
-import org.apache.spark.sql.execution.ExternalRDD;
-import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
-import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
-import org.jspecify.annotations.Nullable;
 
 /** The statement that this thread of the driver is running. Spark tells a write nothing of where its rows came from. */
 final class RunningStatement {
@@ -44,13 +38,26 @@ final class RunningStatement {
     static Optional<Read> read(TableRef table) {
         QueryExecution statement = find().orElseThrow();
         List<Long> versions = Stream.concat(Stream.of(statement), feedingBatch(statement).stream())
-                .flatMap(query -> Provenance.of(query, table.id()).stream())
+                .flatMap(query -> Provenance.of(query, table).stream())
+                .flatMap(source ->
+                        source instanceof TableRef read && read.id().equals(table.id()) ? Stream.of(read) : null)
                 .map(TableRef::version)
                 .sorted()
                 .toList();
         return versions.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Read(versions.get(0), versions.get(versions.size() - 1), where(statement, table)));
+                : Optional.of(
+                        new Read(versions.get(0), versions.get(versions.size() - 1), Scans.where(statement, table)));
+    }
+
+    /** The statement's rows of unknown origin. What a batch's RDD has read is known from its stream. */
+    static List<Source.Untraced> untraced(TableRef table) {
+        QueryExecution statement = find().orElseThrow();
+        boolean isFed = feedingBatch(statement).isPresent();
+        return Provenance.of(statement, table).stream()
+                .flatMap(source -> source instanceof Source.Untraced rows ? Stream.of(rows) : null)
+                .filter(rows -> !isFed || rows.way() != Source.Way.RDD)
+                .toList();
     }
 
     /**
@@ -60,24 +67,5 @@ final class RunningStatement {
     private static Optional<QueryExecution> feedingBatch(QueryExecution statement) {
         return execution(SQLExecution.EXECUTION_ROOT_ID_KEY())
                 .filter(root -> root instanceof IncrementalExecution && Provenance.readsRdds(statement));
-    }
-
-    /** Rows that were made earlier may be from any file. So may those of a scan that Spark found no need for. */
-    private static @Nullable String where(QueryExecution statement, TableRef table) {
-        List<LeafNode> leaves = Trees.nodes(statement.optimizedPlan(), LeafNode.class);
-        if (leaves.stream()
-                .anyMatch(leaf -> leaf instanceof LogicalRDD
-                        || leaf instanceof ExternalRDD
-                        || leaf instanceof InMemoryRelation)) {
-            return null;
-        }
-        return Read.anyOf(leaves.stream()
-                .flatMap(leaf -> leaf instanceof DataSourceV2ScanRelation relation
-                                && relation.scan() instanceof PlanScan scan
-                                && scan.files().table().id().equals(table.id())
-                        ? Stream.of(scan.files())
-                        : Stream.empty())
-                .<@Nullable String>map(FileSelection::where)
-                .toList());
     }
 }

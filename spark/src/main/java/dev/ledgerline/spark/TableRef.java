@@ -10,7 +10,7 @@ import java.io.Serializable;
  * @param isTimeTravel whether the user named the version
  */
 record TableRef(Cluster cluster, String name, String id, String location, long version, boolean isTimeTravel)
-        implements Serializable {
+        implements Serializable, Source {
 
     /** Its calls fail once this very table has been dropped. */
     TableClient client() {

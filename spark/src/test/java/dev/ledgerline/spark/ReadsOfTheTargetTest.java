@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.api.java.function.VoidFunction2;
@@ -58,7 +58,7 @@ class ReadsOfTheTargetTest extends OnSpark {
     }
 
     /** The id 7 is in the partitions a and b. */
-    private static String newTable() {
+    static String newTable() {
         String name = "ledger.target" + TABLES.incrementAndGet();
         sql(
                 "CREATE TABLE " + name + " (id INT, part STRING) PARTITIONED BY (part)",
@@ -66,13 +66,26 @@ class ReadsOfTheTargetTest extends OnSpark {
         return name;
     }
 
-    private static List<Integer> ids(String table) {
+    static List<Integer> ids(String table) {
         return spark.table(table).select("id").sort("id").as(Encoders.INT()).collectAsList();
     }
 
-    private static void assertConflict(ThrowingCallable statement) {
+    static void assertConflict(ThrowingCallable statement) {
         assertThatThrownBy(statement).isInstanceOfSatisfying(LedgerlineException.class, e -> assertThat(e.code())
                 .isEqualTo(ErrorCode.CONFLICT));
+    }
+
+    static void appendOutside(String table, int id, String part) throws Exception {
+        product.output("append", table.substring("ledger.".length()), fileOf(id, part));
+    }
+
+    static void mergeOutside(String table, int id, String part) throws Exception {
+        product.output("merge", table.substring("ledger.".length()), "--source", fileOf(id, part), "--on", "id");
+    }
+
+    private static String fileOf(int id, String part) throws Exception {
+        return Files.writeString(Files.createTempFile(FOLDER, "rows", ".csv"), "id,part\n" + id + "," + part + "\n")
+                .toString();
     }
 
     @ParameterizedTest
@@ -100,19 +113,6 @@ class ReadsOfTheTargetTest extends OnSpark {
         past.union(other).write().mode("overwrite").saveAsTable(table);
 
         assertThat(ids(table)).containsExactly(1, 9);
-    }
-
-    @Test
-    @KnownBug("spark-rows-that-lose-their-origin")
-    void anOverwriteFromCollectedRowsKeepsWhatWasAppendedSince() {
-        String table = newTable();
-        Dataset<Row> read = spark.table(table).filter("id <> 7");
-        Dataset<Row> rows = spark.createDataFrame(read.collectAsList(), read.schema());
-
-        sql("INSERT INTO " + table + " VALUES (4, 'd')");
-        rows.write().mode("overwrite").saveAsTable(table);
-
-        assertThat(ids(table)).containsExactly(1, 3, 4);
     }
 
     @Test
@@ -144,16 +144,16 @@ class ReadsOfTheTargetTest extends OnSpark {
 
     @ParameterizedTest
     @EnumSource(names = {"RDD", "CHECKPOINT"})
-    @KnownBug("spark-append-forgets-what-a-checkpoint-read")
-    void twoPlainAppendsOfAnAbsentKeyNeverLeaveItTwice(Detour detour) {
+    void twoPlainAppendsOfAnAbsentKeyNeverLeaveItTwice(Detour detour) throws Exception {
         String table = newTable();
         String absent = "SELECT * FROM (SELECT 9 id, 'z' part) ANTI JOIN " + table + " USING (id)";
         Dataset<Row> loser = detour.of(spark.sql(absent));
 
-        sql("INSERT INTO " + table + " " + absent);
+        mergeOutside(table, 9, "z");
+        sql("INSERT INTO " + table + " VALUES (2, 'a')");
 
         assertConflict(() -> loser.write().insertInto(table));
-        assertThat(ids(table)).containsExactly(1, 3, 7, 7, 9);
+        assertThat(ids(table)).containsExactly(1, 2, 3, 7, 7, 9);
     }
 
     @ParameterizedTest
@@ -170,16 +170,16 @@ class ReadsOfTheTargetTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-rows-that-lose-their-origin")
-    void anOverwriteFromABroadcastBehindAnRddKeepsWhatWasAppendedSince() {
+    void appendsFromOneCheckpointPassEachOtherAndOthersAppends() throws Exception {
         String table = newTable();
-        Dataset<Row> rows = Detour.RDD_WITHOUT_A_QUERY.of(
-                spark.sql("SELECT /*+ BROADCAST(t) */ t.* FROM range(4) r JOIN " + table + " t ON r.id = t.id"));
+        Dataset<Row> kept = spark.table(table).localCheckpoint();
 
-        sql("INSERT INTO " + table + " VALUES (4, 'd')");
-        rows.write().mode("overwrite").saveAsTable(table);
+        appendOutside(table, 4, "d");
+        kept.filter("id = 1").write().insertInto(table);
+        appendOutside(table, 5, "d");
+        kept.filter("id = 3").write().insertInto(table);
 
-        assertThat(ids(table)).containsExactly(1, 3, 4);
+        assertThat(ids(table)).containsExactly(1, 1, 3, 3, 4, 5, 7, 7);
     }
 
     /** Two batches, each with the id 1, are joined with the table and merge their result into it. */

@@ -1,0 +1,77 @@
+package dev.ledgerline.spark;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.Plan;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some of the commits between two versions. A coordinator's check of a read counts all, and cannot spare a job its own.
+ *
+ * @param stretches of consecutive commits
+ * @param isKnown false if some of the versions have expired
+ */
+record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
+    private static final int HISTORY_PAGE = 1000;
+
+    /** Each costs two plans. */
+    private static final int MOST_STRETCHES_TO_COMPARE = 100;
+
+    private static final Set<String> READ_FIRST = Set.of("merge", "update", "overwrite", "restore");
+
+    record Stretch(long before, long last) {}
+
+    /** The commits after {@code from}, up to the version of {@code table}, that changed rows and that {@code count}. */
+    static Changes since(long from, TableRef table, Predicate<CommitInfo> count) {
+        List<Stretch> found = new ArrayList<>();
+        long next = table.version();
+        while (next > from && found.size() <= MOST_STRETCHES_TO_COMPARE) {
+            List<CommitInfo> page = table.client().history(next + 1, (int) Math.min(HISTORY_PAGE, next - from));
+            if (page.isEmpty()) {
+                break;
+            }
+            for (CommitInfo commit : page) {
+                next = commit.version() - 1;
+                if (commit.dataChange() && commit.added() + commit.removed() > 0 && count.test(commit)) {
+                    boolean joins = !found.isEmpty() && found.get(found.size() - 1).before == commit.version();
+                    found.add(new Stretch(next, joins ? found.remove(found.size() - 1).last : commit.version()));
+                }
+            }
+        }
+        return new Changes(table, found, next <= from && found.size() <= MOST_STRETCHES_TO_COMPARE);
+    }
+
+    static boolean isAppend(CommitInfo commit) {
+        return commit.removed() == 0 && !READ_FIRST.contains(commit.operation());
+    }
+
+    boolean isEmpty() {
+        return isKnown && stretches.isEmpty();
+    }
+
+    /** @param where null is all files */
+    boolean mayTouch(@Nullable String where) {
+        return !isKnown
+                || stretches.stream()
+                        .anyMatch(some -> where == null || digest(some.before, where) != digest(some.last, where));
+    }
+
+    private long digest(long version, String where) {
+        long sum = 0;
+        try (Plan plan = table.client().plan(PlanRequest.where(where).at(At.version(version)))) {
+            for (DataFile file : plan) {
+                sum += UUID.nameUUIDFromBytes(file.path().getBytes(StandardCharsets.UTF_8))
+                        .getLeastSignificantBits();
+            }
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,20 @@
+package dev.ledgerline.spark;
+
+/** Where some of a query's rows come from. */
+sealed interface Source permits TableRef, Source.Untraced {
+
+    /** How rows leave Spark's sight. */
+    enum Way {
+        /** They are handed to the program, which may make a frame of them. */
+        DRIVER,
+        /** A query becomes an RDD unannounced, as with PySpark's {@code .rdd}. Its lineage omits broadcasts. */
+        RDD
+    }
+
+    /**
+     * Rows that may have been made from any table.
+     *
+     * @param madeAt an expression id of their frame. Spark counts those up, so it tells what was read before
+     */
+    record Untraced(Way way, long madeAt) implements Source {}
+}

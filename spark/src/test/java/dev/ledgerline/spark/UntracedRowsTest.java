@@ -1,0 +1,150 @@
+package dev.ledgerline.spark;
+
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.assertConflict;
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.mergeOutside;
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
+import java.util.List;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Rows that Spark cannot trace undo no write that came after the read which they may rest on. */
+class UntracedRowsTest extends OnSpark {
+    enum Trip {
+        LIST,
+        PARALLELIZED,
+        CHECKPOINTED_LIST,
+        BROADCAST;
+
+        Dataset<Row> of(Dataset<Row> rows) {
+            return switch (this) {
+                case LIST -> spark.createDataFrame(rows.collectAsList(), rows.schema());
+                case PARALLELIZED ->
+                    spark.createDataFrame(
+                            JavaSparkContext.fromSparkContext(spark.sparkContext())
+                                    .parallelize(rows.collectAsList()),
+                            rows.schema());
+                case CHECKPOINTED_LIST -> LIST.of(rows).localCheckpoint();
+                case BROADCAST ->
+                    Detour.RDD_WITHOUT_A_QUERY.of(
+                            spark.range(10).selectExpr("CAST(id AS INT) id").join(rows.hint("broadcast"), "id"));
+            };
+        }
+    }
+
+    private static Dataset<Row> newRow(String table) {
+        return spark.createDataFrame(
+                List.of(RowFactory.create(9, "a")), spark.table(table).schema());
+    }
+
+    private static void overwrite(String table, Dataset<Row> rows) {
+        rows.write().mode("overwrite").saveAsTable(table);
+    }
+
+    private static void merge(String table, Dataset<Row> rows) {
+        rows.createOrReplaceTempView("made");
+        sql("MERGE INTO " + table + " t USING made s ON t.id = s.id WHEN MATCHED THEN UPDATE SET part = s.part || '+'");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anOverwriteLosesNoAppendAndSucceedsOnceItHasReadAgain(Trip trip) throws Exception {
+        String table = newTable();
+        Dataset<Row> stale = trip.of(spark.table(table).filter("id <> 7"));
+
+        appendOutside(table, 4, "d");
+        assertThat(spark.table(table).collectAsList()).hasSize(5);
+
+        assertConflict(() -> overwrite(table, stale));
+        Dataset<Row> fresh = trip.of(spark.table(table).filter("id <> 7"));
+        assertConflict(() -> overwrite(table, stale));
+        overwrite(table, fresh);
+        assertThat(ids(table)).containsExactly(1, 3, 4);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aMergePassesAnAppendButUndoesNoUpdate(Trip trip) throws Exception {
+        String table = newTable();
+        Dataset<Row> first = trip.of(spark.table(table).filter("id = 1"));
+        appendOutside(table, 4, "d");
+        merge(table, first);
+
+        Dataset<Row> stale = trip.of(spark.table(table).filter("id = 1"));
+        mergeOutside(table, 1, "z");
+
+        assertConflict(() -> merge(table, stale));
+        merge(table, trip.of(spark.table(table).filter("id = 1")));
+        assertThat(rows("SELECT part FROM " + table + " WHERE id = 1")).containsExactly("{\"part\":\"z+\"}");
+    }
+
+    @Test
+    void aBroadcastBehindAnRddLosesNoAppendOfTheSameApplication() {
+        String table = newTable();
+        Dataset<Row> rows = Trip.BROADCAST.of(spark.table(table));
+
+        sql("INSERT INTO " + table + " VALUES (4, 'd')");
+
+        assertConflict(() -> overwrite(table, rows));
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
+    }
+
+    @Test
+    void aGlanceAtTheTableDoesNotPassForReadingItAgain() throws Exception {
+        String table = newTable();
+        List<Row> read = spark.table(table).collectAsList();
+
+        appendOutside(table, 4, "d");
+        assertThat(spark.table(table).count()).isEqualTo(5);
+        assertThat(spark.table(table).takeAsList(1)).hasSize(1);
+        assertThat(number("SELECT max(id) FROM " + table)).isEqualTo(7);
+
+        assertConflict(() ->
+                overwrite(table, spark.createDataFrame(read, spark.table(table).schema())));
+    }
+
+    @Test
+    void unrelatedRowsThatWereRefusedPassAfterARefresh() throws Exception {
+        String table = newTable();
+        assertThat(ids(table)).hasSize(4);
+        appendOutside(table, 4, "d");
+        Dataset<Row> row = newRow(table);
+
+        assertConflict(() -> overwrite(table, row));
+        sql("REFRESH TABLE " + table);
+        overwrite(table, row);
+
+        assertThat(ids(table)).containsExactly(9);
+    }
+
+    @Test
+    void whatCannotBeLostStopsNoOverwrite() throws Exception {
+        String table = newTable();
+        spark.table(table).show();
+        assertThat(spark.table(table).count()).isEqualTo(4);
+        appendOutside(table, 4, "d");
+        overwrite(table, newRow(table));
+
+        assertThat(ids(table)).containsExactly(9);
+        sql("INSERT INTO " + table + " VALUES (5, 'a')", "DELETE FROM " + table + " WHERE id = 9");
+        overwrite(table, newRow(table));
+
+        appendOutside(table, 6, "d");
+        newRow(table).writeTo(table).overwrite(org.apache.spark.sql.functions.expr("part = 'a'"));
+        newRow(table).write().insertInto(table);
+        assertThat(number("SELECT sum(id) FROM " + table)).isEqualTo(24);
+
+        appendOutside(table, 7, "d");
+        sql("INSERT OVERWRITE " + table + " VALUES (8, 'a')");
+        assertThat(ids(table)).containsExactly(8);
+    }
+}
