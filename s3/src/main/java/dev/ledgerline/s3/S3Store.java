@@ -1,5 +1,6 @@
 package dev.ledgerline.s3;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
@@ -121,10 +122,15 @@ final class S3Store implements Store {
     @Override
     public void distrust(String name) {}
 
-    /** Keys that end with a slash are the folder markers of consoles, and no objects. */
     @Override
     public List<String> list(String prefix, String startAfter, int limit) {
-        List<String> names = new ArrayList<>();
+        return listDated(prefix, startAfter, limit).stream().map(Dated::name).toList();
+    }
+
+    /** Keys that end with a slash are the folder markers of consoles, and no objects. */
+    @Override
+    public List<Dated> listDated(String prefix, String startAfter, int limit) {
+        List<Dated> names = new ArrayList<>();
         String token = null;
         while (names.size() < limit) {
             String continuation = token;
@@ -134,8 +140,8 @@ final class S3Store implements Store {
                     request -> request.continuationToken(continuation)
                             .startAfter(continuation != null || startAfter.isEmpty() ? null : startAfter));
             page.contents().stream()
-                    .map(S3Object::key)
-                    .filter(key -> !key.endsWith("/"))
+                    .filter(object -> !object.key().endsWith("/"))
+                    .map(S3Store::dated)
                     .forEach(names::add);
             token = page.nextContinuationToken();
             // A short page is not the last: only the missing token says so.
@@ -144,6 +150,14 @@ final class S3Store implements Store {
             }
         }
         return names;
+    }
+
+    /** A HEAD tells whole seconds, and some servers' listings more. */
+    private static Dated dated(S3Object object) {
+        Instant stored = object.lastModified();
+        return new Dated(
+                object.key(),
+                stored == null ? OptionalLong.empty() : OptionalLong.of(stored.getEpochSecond() * 1000));
     }
 
     @Override

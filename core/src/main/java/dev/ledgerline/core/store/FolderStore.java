@@ -88,6 +88,16 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public @Nullable List<Dated> listDated(String namePrefix, String startAfter, int limit) {
+        List<Dated> listed = parent.listDated(prefix + namePrefix, startAfter.isEmpty() ? "" : prefix + startAfter, limit);
+        return listed == null
+                ? null
+                : listed.stream()
+                        .map(object -> new Dated(object.name().substring(prefix.length()), object.storedMillis()))
+                        .toList();
+    }
+
+    @Override
     public List<String> folders(String namePrefix) {
         return parent.folders(prefix + namePrefix);
     }

@@ -85,6 +85,11 @@ abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public @Nullable List<Dated> listDated(String prefix, String startAfter, int limit) {
+        return inner.listDated(prefix, startAfter, limit);
+    }
+
+    @Override
     public String location() {
         return inner.location();
     }

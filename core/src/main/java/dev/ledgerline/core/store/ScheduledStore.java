@@ -101,6 +101,12 @@ final class ScheduledStore extends ForwardingStore {
     }
 
     @Override
+    public @Nullable List<Dated> listDated(String prefix, String startAfter, int limit) {
+        Supplier<Optional<List<Dated>>> list = () -> Optional.ofNullable(inner.listDated(prefix, startAfter, limit));
+        return once(prefix, (long) limit * LISTED_NAME_BYTES, list).orElse(null);
+    }
+
+    @Override
     public List<String> folders(String prefix) {
         return hedged(prefix, Kind.LIST, 0, () -> inner.folders(prefix));
     }

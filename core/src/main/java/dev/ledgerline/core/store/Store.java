@@ -111,6 +111,14 @@ public interface Store {
         return OptionalLong.empty();
     }
 
+    /** A listed object, and what {@link #storedMillis} would say of it. */
+    record Dated(String name, OptionalLong storedMillis) {}
+
+    /** Like {@link #list}, with dates. Null if this store's listings tell none. */
+    default @Nullable List<Dated> listDated(String prefix, String startAfter, int limit) {
+        return null;
+    }
+
     /** The same store, with names relative to {@code folder}. Does no I/O. */
     default Store under(String folder) {
         return new FolderStore(this, Names.checked(folder));

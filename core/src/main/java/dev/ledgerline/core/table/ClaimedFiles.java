@@ -1,5 +1,7 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.vacuum.ListedDates;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.replay.StoreDates;
 import dev.ledgerline.core.sequence.TableLog;
@@ -52,7 +54,12 @@ final class ClaimedFiles {
 
     Map<String, Finding> among(List<String> paths) {
         Map<String, Finding> findings = new ConcurrentHashMap<>();
-        storage.resources().cores().forEachBlocking(paths.size(), i -> findings.put(paths.get(i), find(paths.get(i))));
+        IoClass.UPKEEP.run(() -> {
+            ListedDates.of(paths.stream().filter(Vacuum::isDataFile).toList(), dataFiles)
+                    .forEach((path, date) -> findings.put(path, date.isPresent() ? storedAt(date.getAsLong()) : absent()));
+            List<String> rest = paths.stream().filter(path -> !findings.containsKey(path)).toList();
+            storage.resources().cores().forEachBlocking(rest.size(), i -> findings.put(rest.get(i), find(rest.get(i))));
+        });
         return findings;
     }
 
@@ -62,8 +69,16 @@ final class ClaimedFiles {
         }
         OptionalLong storedMillis = dataFiles.storedMillis(path);
         if (storedMillis.isPresent()) {
-            return storedMillis.getAsLong() > latestMillis ? Finding.NEWER : Finding.DEAD;
+            return storedAt(storedMillis.getAsLong());
         }
-        return dataFiles.size(path) >= 0 ? Finding.DEAD : hasRoot ? Finding.ELSEWHERE : Finding.ABSENT;
+        return dataFiles.size(path) >= 0 ? Finding.DEAD : absent();
+    }
+
+    private Finding storedAt(long millis) {
+        return millis > latestMillis ? Finding.NEWER : Finding.DEAD;
+    }
+
+    private Finding absent() {
+        return hasRoot ? Finding.ELSEWHERE : Finding.ABSENT;
     }
 }
