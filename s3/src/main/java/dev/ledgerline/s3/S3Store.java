@@ -1,6 +1,5 @@
 package dev.ledgerline.s3;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
@@ -20,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -156,8 +156,7 @@ final class S3Store implements Store {
     private static Dated dated(S3Object object) {
         Instant stored = object.lastModified();
         return new Dated(
-                object.key(),
-                stored == null ? OptionalLong.empty() : OptionalLong.of(stored.getEpochSecond() * 1000));
+                object.key(), stored == null ? OptionalLong.empty() : OptionalLong.of(stored.getEpochSecond() * 1000));
     }
 
     @Override

@@ -17,9 +17,8 @@ class ListedDatesTest {
     void oneListingDatesTheFilesOfAFolderAsRequestsForEachWould() throws IOException {
         try (RelayedStore bucket = new RelayedStore(64 << 20)) {
             Store files = bucket.direct.under("table");
-            List<String> paths = IntStream.range(0, 60)
-                    .mapToObj(i -> "day=a b+%/part-" + i)
-                    .toList();
+            List<String> paths =
+                    IntStream.range(0, 60).mapToObj(i -> "day=a b+%/part-" + i).toList();
             paths.stream().skip(20).forEach(path -> files.create(path, ByteBuffer.allocate(1)));
 
             Map<String, OptionalLong> dates = ListedDates.of(paths, bucket.store.under("table"));

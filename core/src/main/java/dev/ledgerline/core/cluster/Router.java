@@ -11,15 +11,11 @@ import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.StoreProof;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.sequence.Witnesses;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,18 +23,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Gets a request carried out by the table's sequencer: here, by the coordinator that the log names, or here after a
  * takeover. Thread-safe.
- *
- * <p>A sequencer that is still writing is deposed only by a process that still reaches a third, and either used to
- * reach it or finds that nobody has. So coordinators that are cut off from each other do not take the table back and forth, but send their clients elsewhere.
  */
 public final class Router {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
-    private static final Duration QUIET = Duration.ofMillis(250);
-    private static final Duration TIME_TO_BE_WITNESSED = Duration.ofSeconds(1);
-    private static final Duration FAILOVER = Duration.ofSeconds(3);
     private static final int MAX_PAUSE_MILLIS = 50;
-    private static final int FENCE_RACES = 3;
 
     private final TableLog table;
     private final Head head;
@@ -48,6 +37,7 @@ public final class Router {
     private final CurrentLeader currentLeader;
     private final Recovery recovery;
     private final Muteness muteness;
+    private final Succession succession;
     private final SequencerHealth health = new SequencerHealth();
 
     /**
@@ -75,6 +65,12 @@ public final class Router {
         this.currentLeader = currentLeader;
         this.recovery = recovery;
         this.muteness = new Muteness(table, peers);
+        this.succession = new Succession(
+                table,
+                peers,
+                health,
+                muteness,
+                silent -> peers.tell(silent.address(), table.name(), seal(silent, null, peers.self())));
     }
 
     public long send(Request request) {
@@ -93,22 +89,20 @@ public final class Router {
     /** The same with a {@code check} that runs before each attempt, and may refuse it. */
     public Pending<Request.Answer> begin(Request request, Runnable check) {
         Delivery delivery = new Delivery(request, check);
-        return Pending.begin(() -> delivery.deliver(head.peek()))
-                .recovering(NotSequencerException.class, moved -> delivery.repeat())
-                .recovering(LedgerlineException.class, e -> {
-                    // "Nothing was written" would be true only of the last attempt. A conflict alone is sure to have
-                    // come
-                    // after the look for its key.
-                    boolean tellsNothing = e.code() != ErrorCode.CONFLICT && e.code() != ErrorCode.OUTCOME_UNKNOWN;
-                    throw delivery.inDoubt && tellsNothing ? outcomeUnknown(e.detail()) : e;
-                });
+        return delivery.attempt(head.peek()).recovering(LedgerlineException.class, e -> {
+            // "Nothing was written" would be true only of the last attempt. A conflict alone is sure to have
+            // come
+            // after the look for its key.
+            boolean tellsNothing = e.code() != ErrorCode.CONFLICT && e.code() != ErrorCode.OUTCOME_UNKNOWN;
+            throw delivery.inDoubt && tellsNothing ? outcomeUnknown(e.detail()) : e;
+        });
     }
 
     /** For a request that can be done without: one call, and no takeover. Null unless another process answered it. */
     public Request.@Nullable Answer tryAsk(TableState state, Request request) {
         Entry.Fence sequencer = state.sequencer();
         try {
-            return sequencer == null || !canCall(sequencer.address()) || health.isOf(sequencer)
+            return sequencer == null || !succession.canCall(sequencer.address()) || health.isOf(sequencer)
                     ? null
                     : call(sequencer, request).finish().value();
         } catch (PeerUnreachableException | LedgerlineException e) {
@@ -171,36 +165,21 @@ public final class Router {
     void deposeIfImpostor(Entry.Fence sequencer) {
         try {
             if (call(sequencer, null).finish().disowned()) {
-                replace(sequencer);
+                succession.replace(sequencer);
             }
         } catch (PeerRefusalException | PeerUnreachableException e) {
             deposeIfQuiet(sequencer, platform.nanoTime());
         }
     }
 
-    /** For a term that the process at its address has disowned. Usually the log has moved on already. */
-    private void replace(Entry.Fence disowned) {
-        TableState state = head.look();
-        if (state.isSequencedBy(disowned.term())) {
-            LOG.info("{} does not sequence {} of this store.", disowned.address(), table.name());
-            takeOver(state);
-        }
-    }
-
     public byte[] slotsAfter(String address, Supplier<Feed.Question> question, Duration patience) {
-        return canCall(address) ? peers.slotsAfter(address, table.name(), question.get(), patience) : new byte[0];
+        return succession.canCall(address)
+                ? peers.slotsAfter(address, table.name(), question.get(), patience)
+                : new byte[0];
     }
 
     public void takeOver(TableState seen) {
-        try {
-            table.takeover().attempt(seen, peers.self());
-            if (head.leads(head.peek())) {
-                health.forgetLoss();
-            }
-        } catch (LedgerlineException e) {
-            // A coordinator's trouble with the store is no answer to a client's request, which may be a repeat.
-            throw e.code() == ErrorCode.BAD_REQUEST && !peers.self().isEmpty() ? new StoreException(e.detail(), e) : e;
-        }
+        succession.takeOver(seen);
     }
 
     private Pending<Request.Answer> carryOut(Request request, @Nullable Leader leader) {
@@ -211,112 +190,13 @@ public final class Router {
                 .recovering(CorruptException.class, damage -> recovery.around(() -> request.answer(leader)));
     }
 
-    private boolean canCall(String address) {
-        return !address.isEmpty() && !peers.self().isEmpty() && !address.equals(peers.self());
-    }
-
     SequencerHealth health() {
         return health;
     }
 
-    /** For a write that has waited since {@code sinceNanos}. Returns whether {@code silent} is out of the way. */
-    private boolean depose(Entry.Fence silent, long sinceNanos) {
-        health.missed(silent, platform.nanoTime());
-        if (head.peek().isSequencedBy(silent.term()) && muteness.isTimeToComplain()) {
-            peers.tell(silent.address(), table.name(), seal(silent, null, peers.self()));
-        }
-        if (deposeIfQuiet(silent, sinceNanos)) {
-            return true;
-        }
-        // A third that answers may only mean that this process's own network has been mended, so it is asked again.
-        boolean isTheOneCutOff =
-                (health.hasHeard(silent) ? reachesWitnessOf(silent) : wasMuteFromTheStart(silent)) && !isBack(silent);
-        if (isTheOneCutOff && outrun(silent)) {
-            return true;
-        }
-        return health.isOf(silent) ? muteness.awaitEnd(silent) : !head.look().isSequencedBy(silent.term());
-    }
-
-    /** Takes the table from a sequencer whose log moves. Returns whether its term has ended. */
-    private boolean outrun(Entry.Fence silent) {
-        for (int race = 0; race < FENCE_RACES; race++) {
-            TableState state = head.look();
-            if (!state.isSequencedBy(silent.term())) {
-                return true;
-            }
-            takeOver(state);
-        }
-        return false;
-    }
-
-    /**
-     * Writes that have just waited out one sequencer give its successor two short pings instead of another second. That
-     * happens once for each loss, and never to one that has led since, so the table does not go back and forth.
-     */
-    private boolean deposeSilentSuccessor(Entry.Fence successor) {
-        if (!health.followsOneLostSince(successor, platform.nanoTime() - FAILOVER.toNanos())
-                || IntStream.range(0, 2).anyMatch(ping -> isBack(successor))) {
-            return false;
-        }
-        try {
-            return Witnesses.of(table.storage(), successor).isEmpty() && outrun(successor);
-        } finally {
-            health.forgetLoss();
-        }
-    }
-
-    /** Whether nobody has ever reached it, though there was time to, while this process reaches those it knew before. */
-    private boolean wasMuteFromTheStart(Entry.Fence silent) {
-        Entry.Fence before = health.lastHeard();
-        return before != null
-                && health.hasTriedSince(silent, platform.nanoTime() - TIME_TO_BE_WITNESSED.toNanos())
-                && Witnesses.of(table.storage(), silent).isEmpty()
-                && Stream.concat(Witnesses.of(table.storage(), before).stream(), Stream.of(before.address()))
-                        .filter(address -> !address.equals(silent.address()))
-                        .anyMatch(this::reaches);
-    }
-
-    private boolean isBack(Entry.Fence silent) {
-        boolean answers = peers.answersPromptly(silent.address(), table.name());
-        if (answers) {
-            health.heard(silent);
-        }
-        return answers;
-    }
-
-    /** Another write is probably deposing it this moment, so the long wait for a ping comes last. */
-    private boolean isAliveAfterAll(Entry.Fence silent) {
-        return peers.answersPromptly(silent.address(), table.name())
-                || (head.look().isSequencedBy(silent.term()) && peers.canSequence(silent.address(), table.name()));
-    }
-
-    /** A process that reaches nobody must assume that the fault is its own. */
-    private boolean reachesWitnessOf(Entry.Fence silent) {
-        return Witnesses.of(table.storage(), silent).stream().anyMatch(this::reaches);
-    }
-
-    private boolean reaches(String address) {
-        return canCall(address) && peers.isAlive(address);
-    }
-
-    /**
-     * Returns false if {@code silent} is still writing slots. The time since {@code sinceNanos}, in which it did not
-     * answer, counts towards the wait if the log stood still then too.
-     */
+    /** See {@link Succession#deposeIfQuiet}. */
     public boolean deposeIfQuiet(Entry.Fence silent, long sinceNanos) {
-        TableState before = head.peek().isSequencedBy(silent.term()) ? head.look() : null;
-        if (before == null || !before.isSequencedBy(silent.term())) {
-            return true;
-        }
-        TableState after = before;
-        if (Math.min(platform.nanoTime() - sinceNanos, head.sinceLastMove().toNanos()) < 2 * QUIET.toNanos()) {
-            platform.sleep(QUIET);
-            after = head.look();
-        }
-        if (after.slot() == before.slot()) {
-            takeOver(after);
-        }
-        return !head.peek().isSequencedBy(silent.term()) || !head.look().isSequencedBy(silent.term());
+        return succession.deposeIfQuiet(silent, sinceNanos);
     }
 
     private static LedgerlineException outcomeUnknown(String cause) {
@@ -331,34 +211,39 @@ public final class Router {
         private final Runnable check;
         private final long deadline = platform.nanoTime() + PATIENCE.toNanos();
         private boolean inDoubt;
+        private int repeats;
 
         Delivery(Request request, Runnable check) {
             this.check = check;
             this.request = request;
         }
 
-        /** After the first attempt has met no sequencer. */
-        Request.Answer repeat() {
-            for (int attempt = 1; ; attempt++) {
-                try {
-                    return deliver(head.current()).finish();
-                } catch (NotSequencerException e) {
-                    if (attempt > 2 && platform.nanoTime() - deadline > 0) {
-                        throw e;
-                    }
-                    long limitMillis = Math.min(MAX_PAUSE_MILLIS, 5L * attempt);
-                    platform.sleep(Duration.ofMillis(Math.floorMod(platform.randomLong(), limitMillis + 1)));
-                }
-            }
+        /** A repeat waits without a thread too, since a takeover leaves far more writes to repeat than there are threads. */
+        Pending<Request.Answer> attempt(TableState state) {
+            return Pending.begin(() -> deliver(state))
+                    .retrying(NotSequencerException.class, moved -> repeat(state, moved));
         }
 
-        Pending<Request.Answer> deliver(TableState state) {
+        private Pending<Request.Answer> repeat(TableState tried, NotSequencerException moved) {
+            if (repeats > 2 && platform.nanoTime() - deadline > 0) {
+                throw moved;
+            }
+            if (repeats > 0) {
+                long limitMillis = Math.min(MAX_PAUSE_MILLIS, 5L * repeats);
+                platform.sleep(Duration.ofMillis(Math.floorMod(platform.randomLong(), limitMillis + 1)));
+            }
+            repeats++;
+            TableState known = head.peek();
+            return attempt(Objects.equals(known.sequencer(), tried.sequencer()) ? head.current() : known);
+        }
+
+        private Pending<Request.Answer> deliver(TableState state) {
             check.run();
             Entry.Fence sequencer = state.sequencer();
             if (!head.leads(state)) {
                 // One of an older format could not read the request, and the fence shuts it out for good.
                 if (sequencer != null
-                        && canCall(sequencer.address())
+                        && succession.canCall(sequencer.address())
                         && sequencer.format() >= Envelope.FORMAT_VERSION) {
                     return forward(sequencer);
                 }
@@ -370,12 +255,12 @@ public final class Router {
         private Pending<Request.Answer> forward(Entry.Fence sequencer) {
             long startNanos = platform.nanoTime();
             health.trying(sequencer, startNanos);
-            if (deposeSilentSuccessor(sequencer)) {
+            if (succession.deposeSilentSuccessor(sequencer)) {
                 throw new NotSequencerException();
             }
-            if (health.isOf(sequencer) && !isAliveAfterAll(sequencer)) {
+            if (health.isOf(sequencer) && !succession.isAliveAfterAll(sequencer)) {
                 // It may hear this process without being heard, and each request sent would keep its log moving.
-                throw depose(sequencer, startNanos) || !health.isOf(sequencer)
+                throw succession.depose(sequencer, startNanos) || !health.isOf(sequencer)
                         ? new NotSequencerException()
                         : LedgerlineException.busy(
                                 "The table's sequencer does not answer this coordinator. Nothing was written. Try another.");
@@ -389,7 +274,7 @@ public final class Router {
             try {
                 Reply reply = pending.finish();
                 if (reply.disowned()) {
-                    replace(sequencer);
+                    succession.replace(sequencer);
                     throw new NotSequencerException();
                 } else if (!reply.isStoreTrouble()) {
                     health.heard(sequencer);
@@ -407,7 +292,7 @@ public final class Router {
             }
             inDoubt = true;
             // Behind a fence, the copy that it may hold can do nothing more, and sending another is safe.
-            throw depose(sequencer, startNanos) ? new NotSequencerException() : outcomeUnknown(problem);
+            throw succession.depose(sequencer, startNanos) ? new NotSequencerException() : outcomeUnknown(problem);
         }
     }
 }

@@ -1,18 +1,34 @@
 package dev.ledgerline.core.runtime;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Work that has begun, and that needs no thread while it waits. Its owner calls {@link #finish} exactly once: at any
- * time on a thread that may block, or on any thread once {@code smooth} has become true.
- *
- * @param smooth true once finishing will not wait; false once it is known to need a thread that may. It may never
- *     complete, since only finishing enforces deadlines
+ * Work that has begun, and that needs no thread while it waits. Its owner calls {@link #finish} or {@link #advance}
+ * exactly once: at any time on a thread that may block, or on any thread once {@link #smooth} has become true.
  */
-public record Pending<T>(CompletableFuture<Boolean> smooth, Supplier<T> rest) {
+public final class Pending<T> {
+    private final CompletableFuture<Boolean> smooth;
+    private final Supplier<Step<T>> rest;
+
+    private sealed interface Step<T> {}
+
+    private record Result<T>(T value) implements Step<T> {}
+
+    private record Retry<T>(Pending<T> next) implements Step<T> {}
+
+    public Pending(CompletableFuture<Boolean> smooth, Supplier<T> rest) {
+        this(() -> new Result<>(rest.get()), smooth);
+    }
+
+    private Pending(Supplier<Step<T>> rest, CompletableFuture<Boolean> smooth) {
+        this.smooth = smooth;
+        this.rest = rest;
+    }
+
     public static <T> Pending<T> done(T result) {
         return new Pending<>(CompletableFuture.completedFuture(true), () -> result);
     }
@@ -33,32 +49,72 @@ public record Pending<T>(CompletableFuture<Boolean> smooth, Supplier<T> rest) {
         }
     }
 
+    /**
+     * True once finishing will not wait; false once it is known to need a thread that may. It may never complete, since
+     * only finishing enforces deadlines.
+     */
+    public CompletableFuture<Boolean> smooth() {
+        return smooth;
+    }
+
     public T finish() {
-        return rest.get();
+        Step<T> step = rest.get();
+        while (step instanceof Retry<T> retry) {
+            step = retry.next().rest.get();
+        }
+        return ((Result<T>) step).value();
+    }
+
+    /** Like {@link #finish}, but work that has had to begin again is handed to {@code waiting}, and not waited for. */
+    public void advance(Consumer<T> finished, Consumer<Pending<T>> waiting) {
+        Step<T> step = rest.get();
+        if (step instanceof Retry<T> retry) {
+            waiting.accept(retry.next());
+        } else {
+            finished.accept(((Result<T>) step).value());
+        }
     }
 
     /** {@code then} must not block. */
     public <R> Pending<R> map(Function<T, R> then) {
-        return new Pending<>(smooth, () -> then.apply(finish()));
+        Supplier<Step<R>> mapped = () -> {
+            Step<T> step = rest.get();
+            return step instanceof Retry<T> retry
+                    ? new Retry<>(retry.next().map(then))
+                    : new Result<>(then.apply(((Result<T>) step).value()));
+        };
+        return new Pending<>(mapped, smooth);
     }
 
     /** Counts a result that fails {@code test} as needing a thread. Finishing must be free to repeat once it is smooth. */
     public Pending<T> smoothOnlyIf(Predicate<T> test) {
         return new Pending<>(
-                smooth.thenApply(isSmooth -> isSmooth && test.test(finish())).exceptionally(failure -> false), rest);
+                rest,
+                smooth.thenApply(isSmooth -> isSmooth && test.test(finish())).exceptionally(failure -> false));
     }
 
     /** {@code recover} may block, since work that goes smoothly does not fail. */
     public <E extends RuntimeException> Pending<T> recovering(Class<E> failure, Function<E, T> recover) {
-        return new Pending<>(smooth, () -> {
+        return catching(failure, e -> new Result<>(recover.apply(e)));
+    }
+
+    /** Like {@link #recovering}, for work that is begun anew. */
+    public <E extends RuntimeException> Pending<T> retrying(Class<E> failure, Function<E, Pending<T>> again) {
+        return catching(failure, e -> new Retry<>(again.apply(e)));
+    }
+
+    private <E extends RuntimeException> Pending<T> catching(Class<E> failure, Function<E, Step<T>> handler) {
+        Supplier<Step<T>> guarded = () -> {
             try {
-                return finish();
+                Step<T> step = rest.get();
+                return step instanceof Retry<T> retry ? new Retry<>(retry.next().catching(failure, handler)) : step;
             } catch (RuntimeException e) {
                 if (!failure.isInstance(e)) {
                     throw e;
                 }
-                return recover.apply(failure.cast(e));
+                return handler.apply(failure.cast(e));
             }
-        });
+        };
+        return new Pending<>(guarded, smooth);
     }
 }

@@ -89,7 +89,8 @@ final class FolderStore implements Store {
 
     @Override
     public @Nullable List<Dated> listDated(String namePrefix, String startAfter, int limit) {
-        List<Dated> listed = parent.listDated(prefix + namePrefix, startAfter.isEmpty() ? "" : prefix + startAfter, limit);
+        List<Dated> listed =
+                parent.listDated(prefix + namePrefix, startAfter.isEmpty() ? "" : prefix + startAfter, limit);
         return listed == null
                 ? null
                 : listed.stream()

@@ -1,13 +1,13 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.vacuum.ListedDates;
-import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.replay.StoreDates;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.vacuum.ListedDates;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -56,8 +56,10 @@ final class ClaimedFiles {
         Map<String, Finding> findings = new ConcurrentHashMap<>();
         IoClass.UPKEEP.run(() -> {
             ListedDates.of(paths.stream().filter(Vacuum::isDataFile).toList(), dataFiles)
-                    .forEach((path, date) -> findings.put(path, date.isPresent() ? storedAt(date.getAsLong()) : absent()));
-            List<String> rest = paths.stream().filter(path -> !findings.containsKey(path)).toList();
+                    .forEach((path, date) ->
+                            findings.put(path, date.isPresent() ? storedAt(date.getAsLong()) : absent()));
+            List<String> rest =
+                    paths.stream().filter(path -> !findings.containsKey(path)).toList();
             storage.resources().cores().forEachBlocking(rest.size(), i -> findings.put(rest.get(i), find(rest.get(i))));
         });
         return findings;

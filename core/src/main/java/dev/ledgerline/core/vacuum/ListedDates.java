@@ -40,7 +40,8 @@ public final class ListedDates {
         int next = 0;
         while (sorted.size() - next >= WORTH_A_PAGE) {
             List<Store.Dated> page = pageFrom(sorted.get(next), folder, files);
-            if (page == null || page.stream().anyMatch(file -> file.storedMillis().isEmpty())) {
+            if (page == null
+                    || page.stream().anyMatch(file -> file.storedMillis().isEmpty())) {
                 return;
             }
             Map<String, OptionalLong> listed = new HashMap<>();
@@ -48,7 +49,10 @@ public final class ListedDates {
             int first = next;
             while (next < sorted.size()
                     && (page.size() < PAGE
-                            || Names.ORDER.compare(sorted.get(next), page.get(page.size() - 1).name()) <= 0)) {
+                            || Names.ORDER.compare(
+                                            sorted.get(next),
+                                            page.get(page.size() - 1).name())
+                                    <= 0)) {
                 String path = sorted.get(next++);
                 dates.put(path, listed.getOrDefault(path, OptionalLong.empty()));
             }

@@ -23,8 +23,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -136,6 +138,9 @@ final class Cluster implements AutoCloseable {
 
         boolean hearsPings = true;
         boolean isMendedJustInTime;
+
+        /** The peers that answer even a short ping. */
+        final Set<String> prompt = new HashSet<>();
 
         private final String address;
 
@@ -257,7 +262,7 @@ final class Cluster implements AutoCloseable {
             if (isMendedJustInTime) {
                 link = Delivery::arrive;
             }
-            return isMendedJustInTime;
+            return isMendedJustInTime || prompt.contains(peer);
         }
     }
 }

@@ -46,6 +46,7 @@ public final class Steps {
     private long timeoutMillis = Long.MAX_VALUE;
     private @Nullable Long firstQueuedNanos;
     private boolean keptWaiting;
+    private boolean isChargedForWaiting;
     private volatile Lane.@Nullable Place stream;
 
     Steps(Exchange exchange, EndPoint endPoint) {
@@ -164,12 +165,11 @@ public final class Steps {
      * @param then must not block
      */
     public <T> void await(Pending<T> write, int bodyBytes, Lane lane, Consumer<T> then) {
-        Runnable finish = () -> then.accept(write.finish());
-        BufferBudget.Account memory = exchange.own(exchange.admission().bodies().open(exchange));
-        if (write.smooth().isDone() || !memory.tryChargeSpare(WAITING_WRITE_BYTES + bodyBytes / 2)) {
-            finish.run();
+        if (write.smooth().isDone() || !hasMemoryToWait(bodyBytes)) {
+            then.accept(write.finish());
             return;
         }
+        Runnable finish = () -> write.advance(then, repeat -> await(repeat, bodyBytes, lane, then));
         exchange.trace().idleIn(Phase.TURN);
         var unused = write.smooth()
                 .copy()
@@ -187,6 +187,15 @@ public final class Steps {
                                 }));
                     }
                 });
+    }
+
+    private boolean hasMemoryToWait(int bodyBytes) {
+        if (!isChargedForWaiting) {
+            BufferBudget.Account memory =
+                    exchange.own(exchange.admission().bodies().open(exchange));
+            isChargedForWaiting = memory.tryChargeSpare(WAITING_WRITE_BYTES + bodyBytes / 2);
+        }
+        return isChargedForWaiting;
     }
 
     /** Begins a long wait with no place. If the client goes first, the request is ended and {@code forget} runs. */

@@ -203,7 +203,9 @@ public final class HttpPeers implements Peers, AutoCloseable {
         try (Trace.Span unused = Trace.enter(Phase.FORWARD)) {
             while (true) {
                 try {
-                    return reply.get(Pings.INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                    // Hundreds of calls to a silent peer come here in turn, on a few threads.
+                    long waitMillis = pings.isSilentSince(address, startNanos) ? 0 : Pings.INTERVAL.toMillis();
+                    return reply.get(waitMillis, TimeUnit.MILLISECONDS);
                 } catch (TimeoutException slow) {
                     // A new ping would take its whole time again, while the table has long had another sequencer.
                     if ((pings.hasFailedSince(address, startNanos) || !isAliveOrAnswers(address, table, reply))

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -19,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 final class Pings {
     static final Duration INTERVAL = Duration.ofMillis(250);
 
+    /** A timeout that comes this much too late shows that this process stood still, and may have missed the answer. */
+    private static final Duration OVERSLEPT = Duration.ofMillis(100);
+
     private static final int MAX_PULSE_BYTES = 1 << 20;
 
     private final HttpClient http;
     private final Duration patience;
     private final Map<String, Ping> recent = new HashMap<>();
     private final Map<String, Long> repliedNanos = new ConcurrentHashMap<>();
+    private final Map<String, Long> answeredNanos = new ConcurrentHashMap<>();
     private final Map<String, Long> failedNanos = new ConcurrentHashMap<>();
 
     /** @param pulse null if the peer is not alive, or if only its replies to other calls show that it is */
@@ -61,6 +66,15 @@ final class Pings {
         return isAfter(failedNanos.get(address), nanos);
     }
 
+    /** Whether a ping has failed since {@code nanos}, and nothing at all has been heard after that. */
+    boolean isSilentSince(String address, long nanos) {
+        Long failed = failedNanos.get(address);
+        return failed != null
+                && isAfter(failed, nanos)
+                && !isAfter(answeredNanos.get(address), failed)
+                && !isAfter(repliedNanos.get(address), failed);
+    }
+
     private static boolean isAfter(@Nullable Long nanos, long other) {
         return nanos != null && nanos - other > 0;
     }
@@ -71,9 +85,7 @@ final class Pings {
         boolean alive = failure instanceof TimeoutException
                 ? isAfter(repliedNanos.get(address), nowNanos - patience.toNanos() / 2)
                 : pulse != null;
-        if (!alive) {
-            failedNanos.put(address, nowNanos);
-        }
+        (alive ? answeredNanos : failedNanos).put(address, nowNanos);
         return new Answer(alive, pulse);
     }
 
@@ -90,13 +102,23 @@ final class Pings {
     }
 
     private Ping send(String address) {
+        long sentNanos = System.nanoTime();
+        CompletableFuture<Answer> answered = request(address, patience)
+                .exceptionallyCompose(failure -> failure instanceof TimeoutException
+                                && System.nanoTime() - sentNanos
+                                        > patience.plus(OVERSLEPT).toNanos()
+                        ? request(address, INTERVAL)
+                        : CompletableFuture.failedFuture(failure))
+                .handle((reply, failure) ->
+                        judge(address, reply, failure instanceof CompletionException ? failure.getCause() : failure));
+        return new Ping(sentNanos, answered);
+    }
+
+    private CompletableFuture<ContentResponse> request(String address, Duration timeout) {
         Request request = http.newRequest(address + PeerRoutes.PING)
                 // A pool of its own, so that it neither queues behind calls nor waits for a new connection.
                 .tag(PeerRoutes.PING)
-                .timeout(patience.toMillis(), TimeUnit.MILLISECONDS);
-        CompletableFuture<Answer> answered = new CompletableResponseListener(request, MAX_PULSE_BYTES)
-                .send()
-                .handle((reply, failure) -> judge(address, reply, failure));
-        return new Ping(System.nanoTime(), answered);
+                .timeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        return new CompletableResponseListener(request, MAX_PULSE_BYTES).send();
     }
 }

@@ -30,8 +30,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.eclipse.jetty.client.HttpClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +121,51 @@ class HttpPeersTest {
             assertThat(peers.isAlive(address)).isFalse();
             assertThat(peers.slotsAfter(address, "t", new Feed.Question(1, 0, 0), Duration.ofMillis(10)))
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void callsToAPeerThatHasMissedAPingDoNotEachWaitAgain() throws IOException {
+        try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            String address = "http://127.0.0.1:" + frozen.getLocalPort();
+            List<Pending<byte[]>> calls = Stream.generate(() -> peers.call(address, "t", MESSAGE))
+                    .limit(16)
+                    .toList();
+            assertThat(peers.isAlive(address)).isFalse();
+            int atOnce = 0;
+
+            for (Pending<byte[]> call : calls) {
+                long startNanos = System.nanoTime();
+                assertThatThrownBy(call::finish).isInstanceOf(PeerUnreachableException.class);
+                atOnce += System.nanoTime() - startNanos < Pings.INTERVAL.toNanos() ? 1 : 0;
+            }
+
+            assertThat(atOnce).isGreaterThan(calls.size() / 2);
+        }
+    }
+
+    @Test
+    void aProcessThatStoodStillAsksAgainBeforeItBlamesItsPeer() throws Exception {
+        HttpClient http = new HttpClient();
+        AtomicInteger pingsSent = new AtomicInteger();
+        http.getRequestListeners().addQueuedListener(request -> pingsSent.incrementAndGet());
+        http.start();
+        try {
+            Semaphore asked = new Semaphore(0);
+            String address = serve(unanswered -> asked.release(), neverCalled -> {});
+            Duration patience = Duration.ofSeconds(2);
+            CompletableFuture<Void> awake = new CompletableFuture<>();
+            // Timeouts run on this one thread.
+            http.getScheduler().schedule(awake::join, Duration.ZERO);
+            var unused = new Pings(http, patience).answer(address);
+            assertThat(asked.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+
+            awake.completeOnTimeout(null, patience.plus(Pings.INTERVAL).toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+
+            Served.await("it pings again", () -> pingsSent.get() == 2);
+        } finally {
+            http.stop();
         }
     }
 

@@ -1,0 +1,90 @@
+package dev.ledgerline.core.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.core.cluster.PeerUnreachableException;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.runtime.Pending;
+import dev.ledgerline.core.table.Model.Edit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SuccessionTest {
+    private static final Duration QUIET = Duration.ofMillis(250);
+
+    @Test
+    void aFollowerThatWasAwayDoesNotTakeItsOwnAbsenceForAQuietLog() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node healthy = cluster.startRemote("healthy");
+            Cluster.Node away = cluster.startRemote("away");
+            healthy.append(1);
+            away.append(1);
+            away.version();
+            Entry.Fence term = away.table().log().head().peek().sequencer();
+            long leftNanos = cluster.clock.nanoTime();
+            cluster.clock.advance(Duration.ofSeconds(3));
+            healthy.append(1);
+            cluster.clock.onNextSleepOf(QUIET, () -> healthy.append(1));
+
+            assertThat(away.table().router().deposeIfQuiet(term, leftNanos)).isFalse();
+
+            assertThat(away.table().describe(At.newest()).sequencer()).isEqualTo("healthy");
+        }
+    }
+
+    @Test
+    void aSequencerThatWritesOnInItsSilenceIsReplacedWithoutAWaitForAQuietLog() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node mute = cluster.start("mute");
+            Cluster.Node second = cluster.start("second");
+            Cluster.Node third = cluster.start("third");
+            mute.append(1);
+            second.append(1);
+            third.version();
+            cluster.clock.advance(Duration.ofSeconds(5));
+            third.ledger.watch();
+            second.prompt.add("third");
+            second.link = delivery -> {
+                cluster.clock.advance(Duration.ofSeconds(1));
+                mute.append(1);
+                throw new PeerUnreachableException("cut off");
+            };
+            long startNanos = cluster.clock.nanoTime();
+
+            assertThat(second.send(Edit.add("b", 1), CommitOptions.NONE)).isEqualTo(4);
+
+            assertThat(Duration.ofNanos(cluster.clock.nanoTime() - startNanos))
+                    .isLessThan(Duration.ofSeconds(1).plus(QUIET));
+        }
+    }
+
+    @Test
+    void aWriteThatGoesOnToASuccessorWaitsForItWithoutAThread() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node deposed = cluster.start("deposed");
+            Cluster.Node follower = cluster.start("follower");
+            Cluster.Node successor = cluster.start("successor");
+            deposed.append(1);
+            follower.version();
+            TableFixture.takeOver(successor.table());
+            byte[] lines = Edit.add("b", 1).jsonLines(true);
+            List<Pending<CommitResult>> waiting = new ArrayList<>();
+            List<CommitResult> results = new ArrayList<>();
+
+            follower.table()
+                    .beginCommit(lines, lines.length, CommitOptions.NONE)
+                    .advance(results::add, waiting::add);
+
+            assertThat(results).isEmpty();
+            assertThat(successor.version()).isEqualTo(1);
+            assertThat(waiting)
+                    .singleElement()
+                    .satisfies(repeat -> assertThat(repeat.finish().version()).isEqualTo(2));
+        }
+    }
+}
