@@ -17,5 +17,4 @@ as the state after that slot with its tail inline (`SkippedRoots`).
 
 **Cost** Such a root is larger than others, by its tail. No format change.
 
-**What is left** A root is still left out if its tail is above 8 MiB, if its one write fails, or if the successor itself ends
-first. Reads of those versions then replay more commits.
+**What is left** See [roots that a successor owed](roots-owed-by-a-successor.md).

@@ -36,12 +36,12 @@ final class CheckpointPipeline {
     private static final Duration POLL = Duration.ofMillis(2);
 
     private static final class Checkpoint {
-        final Future<Relayout> fold;
+        final Future<List<Relayout>> fold;
 
         /** At its version, with every finished fold up to its own applied. After its own, this is the root. */
         TableState state;
 
-        Checkpoint(TableState state, Future<Relayout> fold) {
+        Checkpoint(TableState state, Future<List<Relayout>> fold) {
             this.state = state;
             this.fold = fold;
         }
@@ -135,12 +135,22 @@ final class CheckpointPipeline {
 
     /** Like {@link #writeDue}, for one state of any version. The pipeline must be idle. */
     boolean write(TableState state) {
+        return write(state, List.of());
+    }
+
+    /** The same, with {@code rewrites} of its stored runs, which enter the log together with its fold. */
+    boolean write(TableState state, List<Relayout> rewrites) {
         return !state.upkeep().hasDiverged()
                 && drive(() -> {
                     if (isIdle()) {
-                        begin(state);
+                        begin(state, rewrites);
                     }
                 });
+    }
+
+    /** Ends those that are under way, and begins no other. */
+    void drain() {
+        drive(() -> {});
     }
 
     private boolean drive(Runnable feed) {
@@ -180,7 +190,7 @@ final class CheckpointPipeline {
             if (next == null || next.upkeep().hasDiverged()) {
                 return;
             }
-            begin(next);
+            begin(next, List.of());
         }
     }
 
@@ -203,14 +213,17 @@ final class CheckpointPipeline {
         }
     }
 
-    private void begin(TableState state) {
+    private void begin(TableState state, List<Relayout> rewrites) {
         long bornSlot = table.head().peek().slot();
         TableState earlier = folding.isEmpty() ? null : folding.getLast().state;
-        newest = new Checkpoint(
-                state,
-                cores.submitBlocking(() -> earlier == null
-                        ? Relayout.foldingTail(storage, state, bornSlot)
-                        : Relayout.foldingTailSince(storage, earlier, state, bornSlot)));
+        newest = new Checkpoint(state, cores.submitBlocking(() -> {
+            List<Relayout> all = new ArrayList<>(rewrites);
+            all.add(
+                    earlier == null
+                            ? Relayout.foldingTail(storage, state, bornSlot)
+                            : Relayout.foldingTailSince(storage, earlier, state, bornSlot));
+            return all;
+        }));
         folding.add(newest);
         newestVersionUnderWay = state.version();
     }
@@ -218,7 +231,7 @@ final class CheckpointPipeline {
     /** Moves on whatever is ready. Returns false if a checkpoint no longer fits the log. */
     private boolean advance(List<Checkpoint> published) {
         while (!folding.isEmpty() && folding.element().fold.isDone()) {
-            List<Relayout> fold = List.of(Cores.await(folding.element().fold));
+            List<Relayout> fold = Cores.await(folding.element().fold);
             // Its adoption will catch it up with later states, and it cannot come back from those.
             for (Checkpoint checkpoint : folding) {
                 TableState folded = Relayout.applyAll(fold, checkpoint.state, storage);
@@ -241,8 +254,9 @@ final class CheckpointPipeline {
     }
 
     private boolean adopt(List<Checkpoint> batch) {
-        List<Relayout> folds =
-                batch.stream().map(checkpoint -> Cores.await(checkpoint.fold)).toList();
+        List<Relayout> folds = batch.stream()
+                .flatMap(checkpoint -> Cores.await(checkpoint.fold).stream())
+                .toList();
         return previews.showDuring(folds, () -> Adoption.submit(table, folds, sameTableAs(batch.get(0).state)));
     }
 

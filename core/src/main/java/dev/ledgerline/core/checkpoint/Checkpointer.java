@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -77,7 +78,7 @@ public final class Checkpointer {
         this.storage = table.storage();
         this.maxTailBytes = maxTailBytes;
         this.working = storage.platform().newLock();
-        this.skipped = new SkippedRoots(table, this::tailBytesForLargeCommits);
+        this.skipped = new SkippedRoots(table);
         this.pipeline = new CheckpointPipeline(table, previews);
     }
 
@@ -189,6 +190,28 @@ public final class Checkpointer {
                 }
             }
             throw LedgerlineException.busy("Other work kept changing the runs of " + table.name() + ". Try again.");
+        } finally {
+            working.unlock();
+        }
+    }
+
+    /**
+     * Writes a checkpoint of the newest version with its stored runs replaced, and returns that version. No other
+     * checkpoint is written meanwhile, so no earlier one names the replacements.
+     */
+    public long checkpointWith(Function<TableState, List<Relayout>> replacements) {
+        working.lock();
+        try {
+            pipeline.drain();
+            TableState state = table.current();
+            if (!table.head().leads(state)) {
+                throw new NotSequencerException();
+            } else if (state.upkeep().hasDiverged() || !pipeline.write(state, replacements.apply(state))) {
+                throw LedgerlineException.busy(
+                        "Other work changed the runs of " + table.name() + " meanwhile. Try again.");
+            }
+            skipped.passedOverBy(state);
+            return state.version();
         } finally {
             working.unlock();
         }

@@ -1,13 +1,16 @@
 package dev.ledgerline.core.checkpoint;
 
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
-import java.util.Queue;
+import java.time.Duration;
+import java.util.Deque;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,37 +20,51 @@ import org.slf4j.LoggerFactory;
  */
 final class SkippedRoots {
     private static final Logger LOG = LoggerFactory.getLogger(SkippedRoots.class);
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(5);
+
+    /** Writing or reading a root takes a few times its size, and any process has room for one of this much. */
+    private static final long AFFORDABLE_BYTES = 8 << 20;
+
+    private static final int PART_OF_MEMORY = 16;
 
     private final TableLog table;
-    private final LongSupplier maxTailBytes;
-    private final Queue<Skipped> waiting = new ConcurrentLinkedQueue<>();
+    private final Platform platform;
+    private final Deque<Skipped> waiting = new ConcurrentLinkedDeque<>();
     private final AtomicInteger writers = new AtomicInteger();
 
-    private record Skipped(long createdSlot, long version) {}
+    private record Skipped(long createdSlot, long version, long notBeforeNanos) {}
 
-    SkippedRoots(TableLog table, LongSupplier maxTailBytes) {
+    SkippedRoots(TableLog table) {
         this.table = table;
-        this.maxTailBytes = maxTailBytes;
+        this.platform = table.storage().platform();
     }
 
     /** For a state that was written as a root although earlier checkpoints were due. */
     void passedOverBy(TableState root) {
         int interval = root.definition().checkpointInterval();
         for (long version = root.nextCheckpoint(); version < root.version(); version += interval) {
-            waiting.add(new Skipped(root.createdSlot(), version));
+            waiting.add(new Skipped(root.createdSlot(), version, platform.nanoTime()));
         }
     }
 
-    /** Returns whether there was one. One that fails is not tried again, since reads only take longer without it. */
+    /** Returns whether there was one. One that fails is tried again later, and holds up no regular checkpoint. */
     boolean writeOldest() {
         Skipped next = waiting.poll();
         if (next == null) {
+            return false;
+        } else if (platform.nanoTime() - next.notBeforeNanos() < 0) {
+            waiting.addFirst(next);
             return false;
         }
         writers.incrementAndGet();
         try {
             writeIfWanted(next);
             return true;
+        } catch (LedgerlineException e) {
+            LOG.warn("A checkpoint of {} failed, and is tried again: {}", table.name(), e.detail());
+            waiting.addFirst(
+                    new Skipped(next.createdSlot(), next.version(), platform.nanoTime() + RETRY_AFTER.toNanos()));
+            return false;
         } finally {
             writers.decrementAndGet();
         }
@@ -69,9 +86,15 @@ final class SkippedRoots {
     }
 
     private void write(TableState state, TableState head) {
+        long inlineBytes = state.layout()
+                .runs()
+                .filter(RunRef::isInline)
+                .mapToLong(RunRef::bytes)
+                .sum();
+        long memoryBytes = table.storage().resources().memory().totalBytes();
         if (!state.upkeep().hasDiverged()
                 && state.slot() > head.upkeep().repairedSlot()
-                && state.layout().tailBytes() <= maxTailBytes.getAsLong()) {
+                && inlineBytes <= Math.max(AFFORDABLE_BYTES, memoryBytes / PART_OF_MEMORY)) {
             table.roots().write(state);
         }
     }

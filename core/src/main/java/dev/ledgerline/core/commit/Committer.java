@@ -26,6 +26,7 @@ import dev.ledgerline.core.snapshot.Resolution;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns requests into versions, in the process that sequences. Thread-safe. */
@@ -90,6 +91,7 @@ public final class Committer {
         private final LastingRefusal refusal;
         private final Resolution resolution;
         private final VacuumCheck vacuumed;
+        private final Expiry expiry;
         private final SingleUse singleUse;
         private @Nullable ReadCheck readCheck;
         private Allowance.@Nullable Share readMemory;
@@ -108,6 +110,7 @@ public final class Committer {
             this.refusal = new LastingRefusal(table.storage(), request);
             this.resolution = new Resolution(table.storage(), change);
             this.vacuumed = new VacuumCheck(table, resolution.adds(), request.imported());
+            this.expiry = new Expiry(table.versions(), request.alteration());
             // A merge marked its runs as they were handed in, and commits once.
             this.singleUse = new SingleUse(table, request.merge() == null ? change : Change.EMPTY);
             this.readCheck = readCheck;
@@ -145,6 +148,7 @@ public final class Committer {
                     ? table.storage().resources().cores().inTurn(this::lookUp)
                     : lookUp();
             vacuumed.objectionIn(state);
+            expiry.prepare(recent);
             resolution.adds().search(removalsToAvoid(state));
             try {
                 singleUse.advance(table.head().peek());
@@ -224,7 +228,7 @@ public final class Committer {
             }
             requireAdmissible(draft);
             result = CommitResult.at(draft.version() + 1);
-            return List.of(new Entry.Commit(
+            Entry commit = new Entry.Commit(
                     result.version(),
                     timeMillis,
                     request.operation(),
@@ -236,7 +240,11 @@ public final class Committer {
                     altered(draft),
                     request.merge(),
                     epoch,
-                    null));
+                    null);
+            return request.alteration() == null
+                    ? List.of(commit)
+                    : Stream.concat(expiry.entries(draft).stream(), Stream.of(commit))
+                            .toList();
         }
 
         private void requireAdmissible(TableState draft) {

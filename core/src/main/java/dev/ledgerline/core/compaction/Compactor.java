@@ -1,6 +1,5 @@
 package dev.ledgerline.core.compaction;
 
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.checkpoint.Adoption;
 import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.checkpoint.Previews;
@@ -27,11 +26,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.Lock;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -181,49 +184,65 @@ public final class Compactor {
         locks.forEach(Lock::lock);
         try {
             checkpointer.checkpointNow();
-            TableState start = table.current();
-            List<Runnable> halves = List.of(() -> rewriteFiles(start), () -> rewriteRecords(start));
+            FullRewrite rewrite = new FullRewrite();
+            // The last round holds up other checkpoints, so it is left only what they have stored during the second.
+            rewrite.of(table.current());
+            rewrite.of(table.current());
+            return checkpointer.checkpointWith(rewrite::of);
+        } finally {
+            locks.forEach(Lock::unlock);
+        }
+    }
+
+    /** Replacements for every stored run of a table that goes on changing. */
+    private final class FullRewrite {
+        private record Replacement(List<RunId> inputs, Relayout relayout) {}
+
+        private final Queue<Replacement> done = new ConcurrentLinkedQueue<>();
+
+        /** Rewrites what {@code state} has gained since the last call, and returns all replacements so far. */
+        List<Relayout> of(TableState state) {
+            // This carries dead rows over. A vacuum or a repair may have taken an input away.
+            done.removeIf(old -> Relayout.applyAll(List.of(old.relayout()), state, storage) == null);
+            Set<RunId> replaced =
+                    done.stream().flatMap(old -> old.inputs().stream()).collect(Collectors.toSet());
+            Predicate<RunRef> isNew = run -> !run.isInline() && !replaced.contains(run.id());
+            List<Runnable> halves = List.of(() -> files(state, isNew), () -> records(state, isNew));
             if (hasRoomForSeveral()) {
                 storage.resources().cores().forEachBlocking(halves.size(), i -> halves.get(i)
                         .run());
             } else {
                 halves.forEach(Runnable::run);
             }
-            return checkpointer.checkpointNow();
-        } finally {
-            locks.forEach(Lock::unlock);
+            return done.stream().map(Replacement::relayout).toList();
         }
-    }
 
-    private void rewriteFiles(TableState start) {
-        List<LiveRun> stored = start.files().runs().stream()
-                .filter(run -> !run.ref().isInline())
-                .toList();
-        int maxRows = CompactionPolicy.largestRunRows(start.files().liveFiles());
-        List<List<LiveRun>> windows = CompactionPolicy.windows(stored, LiveRun::liveRows, maxRows);
-        IntConsumer rewrite = i -> require(Adoption.submit(table, mergeFiles(windows.get(i), Cores.Priority.BULK)));
-        if (offers.hasWorkers()) {
-            storage.resources().cores().forEachBlocking(windows.size(), rewrite);
-        } else {
-            IntStream.range(0, windows.size()).forEach(rewrite);
-        }
-    }
-
-    private void rewriteRecords(TableState start) {
-        for (RecordKind shelf : RecordKind.values()) {
-            List<DatedRun> records = start.layout().shelf(shelf).stream()
-                    .filter(run -> !run.ref().isInline())
+        private void files(TableState state, Predicate<RunRef> isNew) {
+            List<LiveRun> stored = state.files().runs().stream()
+                    .filter(run -> isNew.test(run.ref()))
                     .toList();
-            for (List<DatedRun> window : CompactionPolicy.everyWindow(
-                    shelf, records, start.definition(), table.clock().earliestMillis())) {
-                require(Adoption.submit(table, mergeRecords(shelf, window, Cores.Priority.BULK)));
+            int maxRows = CompactionPolicy.largestRunRows(state.files().liveFiles());
+            List<List<LiveRun>> windows = CompactionPolicy.windows(stored, LiveRun::liveRows, maxRows);
+            IntConsumer rewrite = i -> done.add(new Replacement(
+                    windows.get(i).stream().map(LiveRun::id).toList(),
+                    mergeFiles(windows.get(i), Cores.Priority.BULK)));
+            if (offers.hasWorkers()) {
+                storage.resources().cores().forEachBlocking(windows.size(), rewrite);
+            } else {
+                IntStream.range(0, windows.size()).forEach(rewrite);
             }
         }
-    }
 
-    private void require(boolean adopted) {
-        if (!adopted) {
-            throw LedgerlineException.busy("Other work changed the runs of " + table.name() + " meanwhile. Try again.");
+        private void records(TableState state, Predicate<RunRef> isNew) {
+            for (RecordKind shelf : RecordKind.values()) {
+                List<DatedRun> records = state.layout().shelf(shelf).stream()
+                        .filter(run -> isNew.test(run.ref()))
+                        .toList();
+                for (List<DatedRun> window : CompactionPolicy.everyWindow(
+                        shelf, records, state.definition(), table.clock().earliestMillis())) {
+                    done.add(new Replacement(DatedRun.ids(window), mergeRecords(shelf, window, Cores.Priority.BULK)));
+                }
+            }
         }
     }
 

@@ -49,7 +49,7 @@ final class LogStart {
     boolean isTooLate(TableState head, long cutoffMillis) {
         TableState kept = applyTo(head);
         return kept.firstSlot() > head.firstSlot()
-                && !wasReplacedBefore(
+                && !hadExpired(
                         cutoffMillis, kept.firstSlot(), kept.upkeep().cleanup().floorVersion(), head);
     }
 
@@ -75,8 +75,8 @@ final class LogStart {
                 .or(() -> oldestFirst.stream()
                         .filter(root -> root.slot() > lostSlot)
                         .flatMap(root -> read(root).stream())
-                        .takeWhile(root -> root.timeMillis() < cutoffMillis)
-                        .filter(root -> wasReplacedBefore(cutoffMillis, root.slot(), root.version(), head))
+                        .takeWhile(root -> root.timeMillis() < cutoffMillis || isGivenUp(root.version(), head))
+                        .filter(root -> hadExpired(cutoffMillis, root.slot(), root.version(), head))
                         .map(RootName::of)
                         .findFirst());
         start.filter(root -> root.slot() > firstSlot).ifPresent(root -> {
@@ -99,7 +99,15 @@ final class LogStart {
         }
     }
 
-    private boolean wasReplacedBefore(long cutoffMillis, long slot, long version, TableState head) {
+    /** Whether the log says that {@code version} has expired, whatever the retention is now. */
+    private static boolean isGivenUp(long version, TableState head) {
+        return version < head.upkeep().vacuumedVersion();
+    }
+
+    private boolean hadExpired(long cutoffMillis, long slot, long version, TableState head) {
+        if (isGivenUp(version, head)) {
+            return true;
+        }
         try {
             long next = log.search(slot, head.slot(), Slot::version, version + 1);
             return next <= head.slot() && log.require(next).timeMillis() < cutoffMillis;

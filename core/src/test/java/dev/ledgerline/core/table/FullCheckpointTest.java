@@ -2,38 +2,51 @@ package dev.ledgerline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.At;
+import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.replay.Roots;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.snapshot.LiveRun;
-import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.StoreStep.Kind;
-import java.util.ArrayList;
+import dev.ledgerline.core.table.Model.Edit;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullCheckpointTest {
-    @Test
-    @KnownBug("full-checkpoint-shares-runs")
-    void itSharesNoRunWithACheckpointThatIsWrittenMeanwhile() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void itSharesNoRunWithACheckpointThatIsWrittenMeanwhile(int runsWrittenBefore) {
         try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
             Cluster.Node node = cluster.start();
-            node.append(6);
-            List<RunId> before = runsOf(node);
-            List<RunId> meanwhile = new ArrayList<>();
-            node.pauseAt(
-                    step -> Kind.CREATE.of("runs/").test(step) && !runsOf(node).equals(before), () -> {
-                        node.append(3);
-                        meanwhile.addAll(runsOf(node));
-                    });
+            node.append(5);
+            node.commit(Edit.remove("file-1"));
+            node.ledger.checkpointDue();
+            node.append(3);
+            AtomicBoolean interrupted = new AtomicBoolean();
+            node.store.at(runsWrittenBefore - 1, Kind.CREATE.of("runs/"), () -> {
+                node.commit(Edit.remove("file-2"));
+                node.append(4);
+                interrupted.set(true);
+            });
 
-            node.table().checkpoint(true);
+            long version = node.table().checkpoint(true);
 
-            assertThat(runsOf(node)).noneMatch(meanwhile::contains);
+            assertThat(interrupted).isTrue();
+            Roots roots = node.table().log().roots();
+            List<RootName> newestFirst = roots.newestFirst().toList();
+            assertThat(newestFirst.get(0).version()).isEqualTo(version);
+            List<RunId> full = roots.read(newestFirst.get(0)).layout().named().toList();
+            assertThat(newestFirst.stream()
+                            .skip(1)
+                            .flatMap(root -> roots.read(root).layout().named()))
+                    .doesNotContainAnyElementsOf(full);
+            node.append(4);
+            Cluster.Node fresh = cluster.start();
+            for (long old = 0; old <= cluster.model.version(); old++) {
+                assertThat(fresh.files(At.version(old))).isEqualTo(cluster.model.at(old));
+            }
+            cluster.assertDurable();
         }
-    }
-
-    private static List<RunId> runsOf(Cluster.Node node) {
-        TableState state = node.table().log().head().peek();
-        return state.files().runs().stream().map(LiveRun::id).toList();
     }
 }

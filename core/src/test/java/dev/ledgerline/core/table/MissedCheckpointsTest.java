@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
 import dev.ledgerline.core.table.Model.Edit;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,72 @@ class MissedCheckpointsTest {
             cluster.assertDurable();
             b.outliveRetention();
             cluster.assertDurable();
+        }
+    }
+
+    @Test
+    void alsoThoseWithALongerTailThanTheSuccessorWouldAllow() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION.withCheckpointInterval(50))) {
+            Node a = cluster.start();
+            a.store.failAlways(Kind.CREATE.of("checkpoints/"));
+            commit(cluster, a, 310);
+            a.ledger.checkpointDue();
+
+            Node b = cluster.start();
+            for (int i = 0; i < 20; i++) {
+                b.ledger.create("other" + i, Cluster.DEFINITION);
+            }
+            commit(cluster, b, 1);
+            writeAllDue(b);
+
+            assertThat(rootVersions(b)).contains(50L, 100L, 150L, 200L, 250L, 300L);
+            assertThat(cluster.start().files(At.version(301))).isEqualTo(cluster.model.at(301));
+        }
+    }
+
+    @Test
+    void alsoOneWhoseFirstWriteFails() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Node b = successorThatOwesRoots(cluster);
+            b.store.failAlways(Kind.CREATE.of("checkpoints/"));
+            b.ledger.checkpointDue();
+            b.store.heal();
+            cluster.clock.advance(Duration.ofSeconds(10));
+
+            writeAllDue(b);
+
+            assertThat(rootVersions(b)).contains(3L, 6L, 9L);
+        }
+    }
+
+    @Test
+    @KnownBug("roots-owed-by-a-successor")
+    void alsoThoseThatASuccessorStillOwedWhenItEnded() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            successorThatOwesRoots(cluster);
+            Node c = cluster.start();
+            commit(cluster, c, 1);
+
+            writeAllDue(c);
+
+            assertThat(rootVersions(c)).contains(3L, 6L, 9L);
+        }
+    }
+
+    private static Node successorThatOwesRoots(Cluster cluster) {
+        Node a = cluster.start();
+        a.store.failAlways(Kind.CREATE.of("checkpoints/"));
+        commit(cluster, a, 10);
+        a.ledger.checkpointDue();
+        Node b = cluster.start();
+        commit(cluster, b, 1);
+        b.ledger.checkpointDue();
+        return b;
+    }
+
+    private static void writeAllDue(Node node) {
+        while (node.ledger.checkpointDue()) {
+            assertThat(node.version()).isPositive();
         }
     }
 

@@ -1,0 +1,71 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.table.Model.Edit;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A longer retention helps only from then on, also in a bucket whose log has forgotten what was deleted. */
+class LongerRetentionTest {
+    private static final TableChange LONGER = new TableChange(List.of(), Duration.ofDays(1));
+
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
+    private final Cluster.Node node = cluster.start();
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private Cluster.Node setBackTo(MemoryStore point) {
+        MemoryStore objects = cluster.store.objects();
+        objects.delete(
+                objects.names().stream().filter(name -> point.size(name) < 0).toList());
+        return cluster.start();
+    }
+
+    @Test
+    void aVersionWhoseFileWasVacuumedAfterThePointCannotBeRestored() {
+        node.append(1);
+        node.commit(Edit.remove("file-1"));
+        MemoryStore point = cluster.store.objects().copy();
+        cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));
+        node.table().vacuum().run(false, path -> {});
+        Cluster.Node restored = setBackTo(point);
+
+        restored.table().alter(LONGER);
+
+        assertRefused(ErrorCode.VERSION_EXPIRED, () -> restored.table().restore(1, CommitOptions.NONE));
+        cluster.clock.advance(Duration.ofHours(2));
+        assertThat(restored.files(At.version(2))).isEmpty();
+    }
+
+    @Test
+    void slotsThatWereCleanedUpAfterThePointAreNoDamageAndStopNoCleanup() {
+        node.append(30);
+        cluster.clock.advance(Duration.ofMinutes(20));
+        node.append(9);
+        MemoryStore point = cluster.store.objects().copy();
+        cluster.clock.advance(Duration.ofMinutes(20));
+        node.ledger.clean();
+        assertThat(cluster.objects("floor/")).hasSize(1);
+
+        setBackTo(point).table().alter(LONGER);
+
+        Cluster.Node restarted = cluster.start();
+        assertThat(restarted.table().verify().problems()).isEmpty();
+        assertRefused(ErrorCode.VERSION_EXPIRED, () -> restarted.table().commitAt(10));
+        restarted.table().checkpoint(false);
+        restarted.ledger.clean();
+        assertThat(cluster.objects("floor/")).hasSize(1);
+    }
+}
