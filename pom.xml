@@ -37,6 +37,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <slf4j.version>2.0.20</slf4j.version>
+    <aircompressor.version>2.0.2</aircompressor.version>
     <parquet.version>1.16.0</parquet.version>
   </properties>
 

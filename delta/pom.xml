@@ -29,7 +29,7 @@
     <dependency>
       <groupId>io.airlift</groupId>
       <artifactId>aircompressor</artifactId>
-      <version>2.0.2</version>
+      <version>${aircompressor.version}</version>
     </dependency>
     <!-- Parquet's writer names Hadoop's classes. No Hadoop file system is used. -->
     <dependency>

@@ -1,16 +1,21 @@
-# A reader by position swaps columns if its catalog claims the name mapping
+# A reader by position swapped columns if its catalog claimed the name mapping
 
-Open. Listed as known bug 7. Breaks E13.
+Fixed. Listed as known bug 7. Breaks E13.
 
 **Found by** the test of the Iceberg catalog.
 
 **How it showed.** With `header.Ledgerline-Name-Mapping=true`, Flink without the mapping option read one column's values
 for another's, in a file without ids whose columns are out of order.
 
-**Cause.** Iceberg's Flink and Arrow readers ignore the table's name mapping. The header says that the client applies
-it.
+**Cause.** Iceberg's Flink and Arrow readers ignore the table's name mapping, and the catalog believed the header.
 
-**Why it is open.** Flink sends the same request with and without the option, and the one thing that stops it, the empty
-delete file, stops both. Without the header nothing is misread.
+**Fix.** The header only makes a request count as Spark's. Such a file then comes with the empty delete file, which stops
+every reader but Spark.
 
-**Test.** `StockSparkTest.aReaderByPositionThatClaimsToApplyTheMappingSwapsNoColumns`, expected to fail.
+**Test.** `StockSparkTest.aReaderByPositionThatClaimsToApplyTheMappingSwapsNoColumns`.
+
+**Cost.** Flink fails on these files, structs included, even where it has the mapping. The header no longer spares Spark
+the delete file. Spark before 4.1 was not tried with it.
+
+**Tried and failed.** Telling Flink with the mapping from Flink without. Both send the same request. A table property
+that Flink SQL passes on, such as `include-column-stats`, would mark it, but any other job may set that too.

@@ -1,6 +1,6 @@
 # Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables
 
-Open. Listed as known bug 33. Breaks E9.
+Partly fixed. Listed as known bug 33. Breaks E9.
 
 **Found by** the test of the Iceberg catalog.
 
@@ -10,8 +10,10 @@ Open. Listed as known bug 33. Breaks E9.
 name mapping only to a file without any ids, and Delta's column mapping gives ids to all but the members of arrays and
 maps.
 
-**Why it is open.** Both lie in the client. Tables with `delta.enableIcebergCompatV2` have member ids, which the catalog
-now keeps.
+**Fix.** A file in a NaN partition is sent under the spec without fields, so the client takes the values from the file.
+That needs a file that holds its partition columns, as Ledgerline's do.
 
-**Test.** `StockSparkTest.aPartitionWhoseValueIsNaNCanBeRead`, expected to fail.
-`anAddedColumnDoesNotTakeTheValuesOfOneThatDeltaDropped` shows the failure on lists.
+**Why the rest is open.** Nothing that a catalog sends gives the client a NaN, or makes it map a file that has ids. Tables
+with `delta.enableIcebergCompatV2` have member ids, which the catalog keeps.
+
+**Test.** `StockSparkTest.aPartitionWhoseValueIsNaNCanBeRead`. `aListInAFileFromAMappedDeltaTableCanBeRead` is expected to fail.

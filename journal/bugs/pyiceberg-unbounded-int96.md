@@ -1,16 +1,20 @@
-# PyIceberg is refused ordinary INT96 timestamps that have no bounds
+# Ordinary INT96 timestamps and sound decimals were refused
 
-Open. It came with [the fix for far INT96 timestamps](far-int96-timestamps.md). Breaks E9.
+Fixed. It came with the fixes for [far INT96 timestamps](far-int96-timestamps.md) and [false bounds](false-footer-bounds.md).
+Breaks E9, D7.
 
-**Found by** the author of that fix.
+**Found by** the author of those fixes.
 
-**How it showed.** A scan that uses such a column is refused, although PyIceberg would read it rightly. Spark writes
-INT96 by default, and Delta keeps no bounds for arrays, maps or columns past the first 32. No answer is wrong.
+**How it showed.** PyIceberg was refused INT96 timestamps without committed bounds, as in Spark's arrays and maps. The
+export refused every decimal from Polars. No answer was wrong.
 
-**Cause.** A footer has no bounds for INT96, so only the data pages can tell 2026 from 9999, which PyIceberg reads as 1816.
+**Cause.** A footer has no bounds for INT96, and does not show whether its bounds for decimals are true.
 
-**Why it is open.** The coordinator would have to decode those pages for every planned file, within its memory budget
-and a request's time. That was not attempted. The fix stays, since the silent wrong year was worse. `append --register`
-commits bounds for scalar columns, and `append` writes no INT96.
+**Fix.** The values are read. The coordinator reads an INT96 column when a scan first uses it, one page at a time within
+its budget, and remembers the outcome. The export compares doubtful decimals with the bounds of their row groups.
 
-**Test.** `test_ordinary_int96_values_in_a_list_are_served`, expected to fail.
+**Test.** `test_int96_values_in_a_list_are_read_to_see_whether_they_can_be_served`,
+`MisleadingFilesTest.decimalsFromPolarsAreExportedIfTheirBoundsAreTrue`.
+
+**Cost.** Those columns are read once more. A page larger than the plans' share of memory is still refused, and so is an
+Iceberg filter on Polars' decimals. The bounds of single pages are not compared.

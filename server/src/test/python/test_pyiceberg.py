@@ -1,5 +1,6 @@
 """Stock PyIceberg and Polars get the right rows, or an error. PythonTest runs this against a coordinator."""
 
+import itertools
 import json
 import os
 import unittest
@@ -153,7 +154,8 @@ class PyIcebergTest(unittest.TestCase):
     def test_int96_is_served_only_within_the_range_of_nanoseconds(self) -> None:
         for year, is_bounded, served in (
             (2026, True, True),
-            (2026, False, False),
+            (2026, False, True),
+            (9999, False, False),
             (9999, True, False),
             (1, True, False),
         ):
@@ -196,15 +198,48 @@ class PyIcebergTest(unittest.TestCase):
 
         self.assertEqual(table.load().scan().to_arrow()["boxes"].to_pylist(), [None, [{"w": 3}]])
 
-    @unittest.expectedFailure  # journal/bugs/pyiceberg-unbounded-int96.md
-    def test_ordinary_int96_values_in_a_list_are_served(self) -> None:
-        table = Fixture({"times": {"type": "array", "elementType": "timestamp"}}, [])
-        times = [datetime(2026, 12, 1, tzinfo=UTC)]
-        file = table.folder / "int96.parquet"
-        pq.write_table(pa.table({"times": [times]}), file, use_deprecated_int96_timestamps=True)
-        table.commit(file, None, {})
+    def test_int96_values_in_a_list_are_read_to_see_whether_they_can_be_served(self) -> None:
+        codecs = ("none", "snappy", "gzip", "zstd", "lz4")
+        for year, codec, pages, coded in itertools.product((2026, 9999), codecs, ("1.0", "2.0"), (True, False)):
+            with self.subTest(year=year, codec=codec, pages=pages, coded=coded):
+                table = Fixture({"id": "long", "times": {"type": "array", "elementType": "timestamp"}}, [])
+                early = [{"id": i, "times": [datetime(1700 + i, 1, 1, tzinfo=UTC), None]} for i in range(300)]
+                rows = [*early, {"id": 0, "times": None}, {"id": 0, "times": [datetime(year, 12, 1, tzinfo=UTC)]}]
+                file = table.folder / "int96.parquet"
+                pq.write_table(
+                    pa.Table.from_pylist(rows),
+                    file,
+                    use_deprecated_int96_timestamps=True,
+                    compression=codec,
+                    data_page_version=pages,
+                    use_dictionary=coded,
+                    row_group_size=200,
+                    data_page_size=100,
+                    write_batch_size=20,
+                )
+                table.commit(file, None, {})
 
-        self.assertEqual(table.load().scan().to_arrow().to_pylist(), [{"times": times}])
+                if year == 2026:
+                    self.assertEqual(table.load().scan().to_arrow().to_pylist(), rows)
+                else:
+                    self.assertRaisesRegex(BadRequestError, "'times' as INT96", table.load().scan().to_arrow)
+
+    def test_a_file_that_holds_another_partition_value_is_refused(self) -> None:
+        for kind, (arrow_type, told, untold) in PARTITIONS.items():
+            for committed, stored in itertools.permutations(told + untold, 2):
+                with self.subTest(kind, committed=committed, stored=stored):
+                    table = Fixture({"part": kind, "id": "long"}, ["part"])
+                    table.add(pa.table({"part": pa.array([committed, stored], arrow_type), "id": [1, 2]}), part=committed)
+
+                    self.assertRaisesRegex(BadRequestError, "'part' with another value", table.load().scan().to_arrow)
+                    self.assertEqual(len(table.load().scan(selected_fields=("id",)).to_arrow()), 2)
+
+    def test_a_stored_partition_column_without_statistics_is_refused(self) -> None:
+        table = Fixture({"part": "long"}, ["part"])
+        pq.write_table(pa.table({"part": [2]}), table.folder / "bare.parquet", write_statistics=False)
+        table.commit(table.folder / "bare.parquet", None, {"part": 1})
+
+        self.assertRaisesRegex(BadRequestError, "without statistics", table.load().scan().to_arrow)
 
     def test_structs_and_columns_in_another_order_are_read_by_name(self) -> None:
         box = {"type": "struct", "fields": [{"name": "w", "type": "long"}]}

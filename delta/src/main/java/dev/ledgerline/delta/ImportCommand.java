@@ -54,6 +54,7 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        DeltaImport.requireApart(Stores.open(source), Stores.open(store.location()), table);
         if (mendsStatistics) {
             return mendStatistics();
         }

@@ -378,6 +378,15 @@ class LogReplayTest {
     }
 
     @Test
+    void nothingIsWrittenUnderASourceThatALinkHasReplaced() throws IOException {
+        workspace.importFrom(source);
+        Files.createSymbolicLink(source, Files.move(source, folder.resolve("moved")));
+
+        assertThatThrownBy(() -> workspace.export(At.newest(), source.resolve("out")))
+                .hasMessageContaining("unchanged");
+    }
+
+    @Test
     void anExportOfManyPartsImportsWithTheSameFiles(@TempDir Path elsewhere) throws IOException {
         commit(
                 1,

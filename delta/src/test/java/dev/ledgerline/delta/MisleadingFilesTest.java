@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -79,6 +78,16 @@ class MisleadingFilesTest {
     }
 
     @Test
+    void polarsIsKeptFromAFileThatHoldsAnotherPartitionValue() throws Exception {
+        commit("flat", "DATE '2026-12-01' AS day, 'Oslo' AS port", "CORRECTED", null);
+
+        Path exported = workspace.export(At.newest(), workspace.tableFolder());
+
+        assertThat(Delta.rows(exported)).containsExactly("{\"day\":\"2026-12-01\",\"port\":\"a=b\"}");
+        assertThat(Programs.withDeltaRs("read_ports.py", exported)).contains("refused");
+    }
+
+    @Test
     void sparkDoesNotTakeLooseBoundsForValues() {
         commit("port=a%3Db", "DATE '2026-12-01' AS day", "CORRECTED", LOOSE);
 
@@ -87,7 +96,6 @@ class MisleadingFilesTest {
     }
 
     @Test
-    @KnownBug("export-loose-bounds")
     void sparkDoesNotTakeLooseBoundsForValuesAfterItHasRemovedFiles() throws IOException {
         commit("port=a%3Db", "DATE '2026-12-01' AS day", "CORRECTED", null);
         String first = workspace.files().firstKey();
@@ -165,6 +173,47 @@ class MisleadingFilesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, true", "200000, false"})
+    void decimalsFromPolarsAreExportedIfTheirBoundsAreTrue(int rows, boolean areTrue) throws Exception {
+        Path file = workspace.tableFolder().resolve(rows + ".parquet");
+        Field balance = Field.of("balance", new DataType.Decimal(38, 2));
+        workspace.withLedger(ledger -> ledger.create(Workspace.TABLE, TableDefinition.of(List.of(balance), List.of())));
+        Programs.withDeltaRs("write_balances.py", file);
+        add(file.getFileName().toString(), Map.of(), null);
+
+        if (areTrue) {
+            assertThat(Delta.read(workspace.export()).where("balance < 0").count())
+                    .isEqualTo(rows / 2);
+        } else {
+            assertThatThrownBy(workspace::export).hasMessageContaining("false bounds");
+        }
+    }
+
+    @Test
+    void boundsThatAreValuesOfTheirFilesAreKept() throws IOException {
+        commit("port=a%3Db", "DATE '2026-12-01' AS day", "CORRECTED", null);
+        String first = workspace.files().firstKey();
+        String tight = LOOSE.replace("01-01", "12-01").replace("12-31", "12-01");
+        for (String name : List.of("a-tight", "b-loose", "c-last")) {
+            Files.copy(
+                    workspace.tableFolder().resolve(first),
+                    workspace.tableFolder().resolve(first + name));
+            add(first + name, Map.of("port", "a=b"), name.equals("a-tight") ? tight : LOOSE);
+        }
+
+        Path checkpoint = workspace.export().resolve("_delta_log/%020d.checkpoint.parquet".formatted(4));
+
+        assertThat(Delta.rows(Delta.spark()
+                        .read()
+                        .parquet(checkpoint.toString())
+                        .where("add.stats LIKE '%maxValues%'")
+                        .select("add.path")))
+                .singleElement()
+                .asString()
+                .contains("a-tight");
+    }
+
     @Test
     void aRequiredColumnThatAFileLeavesNullIsExportedAsNullable() {
         Field kg = new Field("kg", DataType.Primitive.LONG, false, Map.of());
@@ -179,6 +228,17 @@ class MisleadingFilesTest {
         commit("port=a%3Db", "DATE '1600-01-01' AS day", "LEGACY", "{\"minValues\":{\"day\":\"1600-01-01\"}}");
 
         assertThat(Delta.rows(workspace.export())).containsExactly("{\"day\":\"1600-01-01\",\"port\":\"a=b\"}");
+    }
+
+    private void add(String path, Map<String, String> partitionValues, String stats) throws IOException {
+        long size = Files.size(workspace.tableFolder().resolve(path));
+        workspace.withLedger(ledger -> {
+            Table table = ledger.table(Workspace.TABLE);
+            try (ChangeBuilder change = table.newChange()) {
+                change.add(path, size, 0, partitionValues, stats, true);
+                return table.commit(change.finish(), CommitOptions.NONE);
+            }
+        });
     }
 
     private void commit(String folder, String columns, String rebaseMode, String stats) {

@@ -439,17 +439,15 @@ class StockSparkTest {
         try {
             assertThatThrownBy(() -> fromSpark("SELECT * FROM declared")).hasStackTraceContaining(file + REFUSAL);
             assertThat(fromSpark("SELECT * FROM declaring.default.declared")).containsExactly("[1, 2]", "[20, 10]");
-            assertThat(folder.resolve("a store/declared/_ledgerline/iceberg")).doesNotExist();
             Table declared = Spark3Util.loadIcebergTable(spark, "declaring.default.declared");
-            assertThatThrownBy(() -> read(IcebergGenerics.read(declared), "a"))
-                    .hasMessageContaining("Cannot decrypt data file: " + file);
+            assertThatThrownBy(() -> read(IcebergGenerics.read(declared), "a")).hasStackTraceContaining(NO_SUCH_FIELD);
         } finally {
             spark.conf().set("spark.sql.caseSensitive", false);
         }
     }
 
     @Test
-    void flinkIsRefusedWhatItWouldMisreadUnlessItHasTheNameMapping() throws Exception {
+    void flinkIsRefusedWhatItCouldMisread() throws Exception {
         append("flink", parquet("SELECT 1L AS a, 2L AS b, 3L AS c"));
         Path file = commitDirectly("flink", "a c b");
 
@@ -457,7 +455,7 @@ class StockSparkTest {
         assertThatThrownBy(() -> fromFlink(Map.of(), "flink", "b", Map.of())).hasMessageContaining(file + REFUSAL);
         Map<String, String> mapped = Map.of(
                 "snapshot-id", "2", NAME_MAPPING, load("flink").properties().get(NAME_MAPPING));
-        assertThat(fromFlink(DECLARED, "flink", "b", mapped)).containsExactlyInAnyOrder(2L, 30L);
+        assertThatThrownBy(() -> fromFlink(DECLARED, "flink", "b", mapped)).hasStackTraceContaining(NO_SUCH_FIELD);
     }
 
     /** The catalog cannot tell these requests from Spark's, so it is the empty delete file that stops them. */
@@ -576,15 +574,46 @@ class StockSparkTest {
     }
 
     @Test
-    @KnownBug("iceberg-nan-partitions-and-mapped-lists")
     void aPartitionWhoseValueIsNaNCanBeRead() throws IOException {
-        append("nan", parquet("SELECT 1L AS id, double('NaN') AS part"), "part");
+        append(
+                "nan",
+                parquet("SELECT id, array(double('NaN'), 1D, null)[id] AS part, id AS other FROM range(3)"),
+                "part",
+                "other");
 
-        assertThatCode(() -> same("SELECT * FROM nan")).doesNotThrowAnyException();
+        assertThat(same("SELECT * FROM nan")).hasSize(3);
+        for (String filter :
+                List.of("part > 5", "part < 5", "part IS NULL", "part IS NOT NULL", "other = 0", "other = 1")) {
+            assertThat(same("SELECT * FROM nan WHERE " + filter)).isNotEmpty();
+        }
+        same("SELECT count(*), max(part), min(other) FROM nan");
     }
 
     @Test
-    @KnownBug("iceberg-name-mapping-header")
+    @KnownBug("iceberg-nan-partitions-and-mapped-lists")
+    void aListInAFileFromAMappedDeltaTableCanBeRead() throws IOException {
+        TableClient table = createMapped("lists", "tags");
+        Dataset<Row> stored = spark.sql("SELECT array('a') AS `col-1`")
+                .withMetadata("col-1", Metadata.fromJson("{\"parquet.field.id\":1}"));
+        Path file = Files.move(parquet(stored), folder.resolve("a store/lists/old.parquet"));
+        table.commit(Actions.of(List.of(DataFile.of("old.parquet", Files.size(file))), List.of()));
+
+        assertThatCode(() -> same("SELECT * FROM lists")).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aFileThatHoldsAnotherPartitionValueIsRefusedWhereTheScanUsesIt() throws IOException {
+        append("other", parquet("SELECT 1L AS a, 2L AS part"), "part");
+        Path file = Files.move(parquet("SELECT 10L AS a, 3L AS part"), folder.resolve("a store/other/x"));
+        DataFile entry = DataFile.of("x", Files.size(file)).withPartitionValues(Map.of("part", "2"));
+        client.table("other").commit(Actions.of(List.of(entry), List.of()));
+
+        assertThat(same("SELECT a FROM other")).hasSize(2);
+        assertThatThrownBy(() -> fromSpark("SELECT a FROM other WHERE part = 2"))
+                .hasStackTraceContaining("with another value");
+    }
+
+    @Test
     void aReaderByPositionThatClaimsToApplyTheMappingSwapsNoColumns() throws IOException {
         append("claimed", parquet("SELECT 1L AS a, 2L AS b"));
         commitDirectly("claimed", "b a");
@@ -606,6 +635,9 @@ class StockSparkTest {
         }
 
         assertThat(fromSpark("SELECT * FROM far VERSION AS OF 1")).containsExactly("[1]");
+        far.alter(new TableChange(List.of(Field.of("later", DataType.Primitive.LONG)), null));
+        assertThat(fromSpark("SELECT * FROM far VERSION AS OF 1")).containsExactly("[1]");
+        assertThat(spark.sql("SELECT * FROM far VERSION AS OF 2").columns()).containsExactly("a", "added");
     }
 
     @Test

@@ -8,10 +8,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TField;
+import shaded.parquet.org.apache.thrift.protocol.TList;
 import shaded.parquet.org.apache.thrift.protocol.TProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
 import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
@@ -23,6 +28,7 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 final class FooterParser {
     private static final int LONGEST_BOUND_BYTES = 1 << 20;
     private static final int LONGEST_KEPT_TEXT = 256;
+    private static final int LONGEST_LIST = 1 << 20;
     private static final int DEEPEST = 200;
 
     /** Thrift's own name for it is not in Parquet's copy. */
@@ -39,19 +45,35 @@ final class FooterParser {
     private final TProtocol thrift;
     private final List<SchemaElement> schema = new ArrayList<>();
     private final Map<String, String> metadata = new HashMap<>();
+    private final Set<String> columns;
+    private final Consumer<StoredChunk> chunks;
 
-    private FooterParser(String name, InputStream in, int schemaBytes) throws IOException, TException {
+    /** The leaves of the wanted columns, by their place in a row group. */
+    private final Map<Integer, Leaf> wanted = new HashMap<>();
+
+    private int leaves;
+
+    private record Leaf(StoredScalar scalar, int levels) {}
+
+    private FooterParser(
+            String name, InputStream in, int schemaBytes, Set<String> columns, Consumer<StoredChunk> chunks)
+            throws IOException, TException {
+        this.columns = columns;
+        this.chunks = chunks;
         this.name = name;
         this.in = in;
         this.schemaBytes = schemaBytes;
         length = in.available();
-        thrift = new TCompactProtocol(new TIOStreamTransport(in), Math.min(length, LONGEST_BOUND_BYTES), length);
+        thrift = new TCompactProtocol(
+                new TIOStreamTransport(in), Math.min(length, LONGEST_BOUND_BYTES), Math.min(length, LONGEST_LIST));
     }
 
     /** @param in knows exactly how much it has {@code available} */
-    static StoredFooter parse(String name, InputStream in, int schemaBytes) throws TException {
+    static StoredFooter parse(
+            String name, InputStream in, int schemaBytes, Set<String> columns, Consumer<StoredChunk> chunks)
+            throws TException {
         try {
-            return new FooterParser(name, in, schemaBytes).footer();
+            return new FooterParser(name, in, schemaBytes, columns, chunks).footer();
         } catch (LedgerlineException e) {
             throw e;
         } catch (IOException | RuntimeException unchecked) {
@@ -68,9 +90,14 @@ final class FooterParser {
             switch (field.id) {
                 case 2 -> {
                     thrift.readListBegin();
-                    node(0);
+                    node(0, false, 0);
                 }
                 case 3 -> records = thrift.readI64();
+                case 4 -> {
+                    for (int left = thrift.readListBegin().size; left > 0; left--) {
+                        rowGroup();
+                    }
+                }
                 case 5 -> {
                     for (int left = thrift.readListBegin().size; left > 0; left--) {
                         keyValue();
@@ -87,7 +114,7 @@ final class FooterParser {
         return new StoredFooter(schema, records, Origin.of(createdBy, metadata, false));
     }
 
-    private void node(int depth) throws IOException, TException {
+    private void node(int depth, boolean inWantedColumn, int levelsAbove) throws IOException, TException {
         if (depth > DEEPEST) {
             throw new TException("The schema is nested too deeply.");
         }
@@ -98,9 +125,57 @@ final class FooterParser {
         SchemaElement element = new SchemaElement();
         element.read(thrift);
         schema.add(element);
-        for (int left = element.getNum_children(); left > 0; left--) {
-            node(depth + 1);
+        boolean isWanted = inWantedColumn || (depth == 1 && columns.contains(element.getName()));
+        int levels = depth == 0 ? 0 : Math.max(levelsAbove, levelsOf(element));
+        if (element.isSetType() && element.getNum_children() == 0) {
+            if (isWanted) {
+                wanted.put(leaves, new Leaf(StoredScalar.of(element), levels));
+            }
+            leaves++;
         }
+        for (int left = element.getNum_children(); left > 0; left--) {
+            node(depth + 1, isWanted, levels);
+        }
+    }
+
+    private static int levelsOf(SchemaElement element) {
+        FieldRepetitionType repetition = element.getRepetition_type();
+        return repetition == FieldRepetitionType.REPEATED ? 2 : repetition == FieldRepetitionType.OPTIONAL ? 1 : 0;
+    }
+
+    private void rowGroup() throws TException {
+        thrift.readStructBegin();
+        for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
+            if (field.id != 1) {
+                TProtocolUtil.skip(thrift, field.type);
+                continue;
+            }
+            TList list = thrift.readListBegin();
+            for (int place = 0; place < list.size; place++) {
+                Leaf leaf = wanted.get(place);
+                if (leaf == null) {
+                    TProtocolUtil.skip(thrift, list.elemType);
+                } else {
+                    columnChunk(leaf);
+                }
+            }
+        }
+        thrift.readStructEnd();
+    }
+
+    /** The generated reader would insist on fields that some writers leave out. */
+    private void columnChunk(Leaf leaf) throws TException {
+        thrift.readStructBegin();
+        for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
+            if (field.id == 3) {
+                ColumnMetaData chunk = new ColumnMetaData();
+                chunk.read(thrift);
+                chunks.accept(new StoredChunk(leaf.scalar, leaf.levels, chunk));
+            } else {
+                TProtocolUtil.skip(thrift, field.type);
+            }
+        }
+        thrift.readStructEnd();
     }
 
     private void keyValue() throws IOException, TException {

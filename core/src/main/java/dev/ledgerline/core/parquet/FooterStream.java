@@ -3,7 +3,7 @@ package dev.ledgerline.core.parquet;
 import dev.ledgerline.core.store.Store;
 import java.io.InputStream;
 
-/** A footer of any length, read from the store a chunk at a time. */
+/** A footer or a column of any length, read from the store a chunk at a time. */
 final class FooterStream extends InputStream {
     private static final int CHUNK_BYTES = 256 << 10;
 

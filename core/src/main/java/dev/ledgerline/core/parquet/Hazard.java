@@ -43,6 +43,10 @@ public record Hazard(int column, boolean isPartition, Cause cause, String proble
         FORM(Engine.ICEBERG_FOR_JAVA),
         /** A list that is not marked as one. */
         BARE_LIST(Engine.ICEBERG_FOR_JAVA, Engine.PYICEBERG, Engine.DELTA_RS),
+        /** A stored partition column differs from the committed value. Iceberg for Java skips row groups by it. */
+        OTHER_PARTITION(Engine.ICEBERG_FOR_JAVA, Engine.PYICEBERG),
+        /** A stored partition column may differ from the committed value. */
+        UNKNOWN_PARTITION(Engine.PYICEBERG),
         /** The parts of an array or a map have other field ids than the catalog's. */
         MEMBER_IDS(Engine.ICEBERG_FOR_JAVA, Engine.PYICEBERG);
 
@@ -55,7 +59,13 @@ public record Hazard(int column, boolean isPartition, Cause cause, String proble
 
     /** Only PyIceberg prefers a file's own partition column to the value in its entry. */
     public boolean harms(Engine engine) {
-        return cause.harmed.contains(engine) && (!isPartition || engine == Engine.PYICEBERG);
+        return cause.harmed.contains(engine)
+                && (!isPartition || engine == Engine.PYICEBERG || cause == Cause.OTHER_PARTITION);
+    }
+
+    /** Whether the footer's bounds for the column may not be values of the table's type. */
+    public boolean hidesValues() {
+        return cause == Cause.TYPE || cause == Cause.CALENDAR;
     }
 
     /** Whether {@link Hazards#standing} may take it out. */

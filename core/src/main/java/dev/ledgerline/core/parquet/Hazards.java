@@ -84,9 +84,7 @@ public final class Hazards {
                             + " timestamp before 1900");
         }
         if (stored.leaves().stream().anyMatch(leaf -> leaf.form() == StoredScalar.Form.INT96)) {
-            found.accept(
-                    Cause.FAR_INT96,
-                    stores + "as INT96, and its statistics do not rule out a time before 1677 or after 2262");
+            found.accept(Cause.FAR_INT96, stores + "as INT96, and may hold a time before 1677 or after 2262");
         }
         if (origin.mayMisorderDecimals() && stored.leaves().stream().anyMatch(StoredScalar::isDecimalInBytes)) {
             found.accept(

@@ -8,6 +8,8 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TException;
@@ -34,16 +36,28 @@ public record StoredFooter(List<SchemaElement> schema, long records, Origin orig
      * @param schemaBytes bounds the memory: a longer schema is refused
      */
     public static @Nullable StoredFooter of(Store store, String name, long statedSize, int schemaBytes) {
+        return of(store, name, statedSize, schemaBytes, Set.of(), chunk -> {});
+    }
+
+    /** Also hands over, one at a time, the chunks of the file's columns that have these exact names. */
+    public static @Nullable StoredFooter of(
+            Store store,
+            String name,
+            long statedSize,
+            int schemaBytes,
+            Set<String> columns,
+            Consumer<StoredChunk> chunks) {
         try {
-            StoredFooter footer = endingAt(store, name, statedSize, schemaBytes);
+            StoredFooter footer = endingAt(store, name, statedSize, schemaBytes, columns, chunks);
             long size = footer == null ? store.size(name) : statedSize;
-            return size == statedSize ? footer : endingAt(store, name, size, schemaBytes);
+            return size == statedSize ? footer : endingAt(store, name, size, schemaBytes, columns, chunks);
         } finally {
             store.distrust(name);
         }
     }
 
-    private static @Nullable StoredFooter endingAt(Store store, String name, long size, int schemaBytes) {
+    private static @Nullable StoredFooter endingAt(
+            Store store, String name, long size, int schemaBytes, Set<String> columns, Consumer<StoredChunk> chunks) {
         if (size < TRAILER_BYTES) {
             return null;
         }
@@ -60,7 +74,9 @@ public record StoredFooter(List<SchemaElement> schema, long records, Origin orig
                     length <= end
                             ? new ByteArrayInputStream(tail, end - length, length)
                             : new FooterStream(store, name, size - TRAILER_BYTES - length, length),
-                    schemaBytes);
+                    schemaBytes,
+                    columns,
+                    chunks);
         } catch (CorruptException | TException absentOrDamaged) {
             return null;
         }

@@ -88,7 +88,7 @@ public record StoredScalar(SchemaElement element, DataType type, Form form, Stri
     }
 
     /** Such a number has a sign, which a writer that compares bytes overlooks. */
-    boolean isDecimalInBytes() {
+    public boolean isDecimalInBytes() {
         return type instanceof DataType.Decimal && element.getType() != Type.INT32 && element.getType() != Type.INT64;
     }
 

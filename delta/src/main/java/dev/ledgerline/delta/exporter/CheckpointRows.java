@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.io.api.Binary;
@@ -112,8 +113,8 @@ final class CheckpointRows {
     }
 
     /** Changes the batch's statistics. */
-    void write(RowBatch files, Consumer<Group> part) {
-        statistics.loosen(files);
+    void write(RowBatch files, IntPredicate isLoose, Consumer<Group> part) {
+        statistics.loosen(files, isLoose);
         for (int row = 0; row < files.rows(); row++) {
             Group action = new SimpleGroup(SCHEMA);
             boolean external = (files.flags().get(row) & RowBatch.EXTERNAL) != 0;

@@ -6,6 +6,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Stores;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.parquet.example.data.Group;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Writes version N as a Delta log that starts at N, as one does after its older commits were cleaned up. The checkpoint
@@ -41,6 +43,9 @@ public final class DeltaExport {
     private final LongConsumer progress;
     private final Workers workers;
 
+    /** For each run, the files whose bounds are not known to be their values. Only the check changes it. */
+    private final Map<RunId, RoaringBitmap> loose = new HashMap<>();
+
     /**
      * What was exported.
      *
@@ -55,6 +60,11 @@ public final class DeltaExport {
 
     /** Rows of one run, dead ones included. */
     private record Slice(MaskedRun run, int from, int to) {}
+
+    private interface BatchAction {
+        /** @param rows those of the run that the files are */
+        void accept(RowBatch files, int[] rows, RoaringBitmap looseRows);
+    }
 
     private DeltaExport(View view, String tableFolder, Store target, Resources resources, LongConsumer progress) {
         this.view = view;
@@ -77,7 +87,9 @@ public final class DeltaExport {
 
     private Result write() {
         String root = view.definition().root();
-        if (root != null && (target.location() + "/").startsWith(root + "/")) {
+        // The root may have been moved since, with a link in its place.
+        if (root != null
+                && (target.location() + "/").startsWith(Stores.open(root).location() + "/")) {
             throw LedgerlineException.badRequest("The table was imported from " + root + ", which must stay unchanged."
                     + " Export to another folder.");
         }
@@ -107,11 +119,19 @@ public final class DeltaExport {
     private ReaderCheck checkFiles() {
         Store imported =
                 Stores.open(Objects.requireNonNullElse(view.definition().root(), tableFolder));
-        ReaderCheck check = new ReaderCheck(view.definition(), Stores.open(tableFolder), imported, target.location());
+        ReaderCheck check = new ReaderCheck(
+                view.definition(), Stores.open(tableFolder), imported, target.location(), resources.memory());
+        view.files().forEach(run -> loose.put(run.run().ref().id(), new RoaringBitmap()));
         List<List<Slice>> parts = planParts(CHECKED_TOGETHER);
         workers.run(parts.size(), draw -> {
             for (int next = draw.getAsInt(); next >= 0; next = draw.getAsInt()) {
-                forEachBatch(parts.get(next), check::inspect);
+                forEachBatch(
+                        parts.get(next),
+                        (files, rows, looseRows) -> check.inspect(files, row -> {
+                            synchronized (loose) {
+                                looseRows.add(rows[row]);
+                            }
+                        }));
             }
         });
         return check;
@@ -162,15 +182,20 @@ public final class DeltaExport {
 
     private void copy(DeltaSchema schema, List<Slice> slices, Consumer<Group> part) {
         CheckpointRows adds = new CheckpointRows(schema.withPhysicalNames(), this::uriOf);
-        forEachBatch(slices, batch -> {
-            adds.write(batch, part);
+        forEachBatch(slices, (batch, rows, looseRows) -> {
+            adds.write(batch, row -> looseRows.contains(rows[row]), part);
             progress.accept(batch.rows());
         });
     }
 
-    private void forEachBatch(List<Slice> slices, Consumer<RowBatch> action) {
+    private void forEachBatch(List<Slice> slices, BatchAction action) {
         LiveFiles live = new LiveFiles(view.definition(), workers.bytesEach());
-        slices.forEach(slice -> live.forEachBatch(slice.run(), slice.from(), slice.to(), action));
+        for (Slice slice : slices) {
+            RoaringBitmap looseRows =
+                    Objects.requireNonNull(loose.get(slice.run().run().ref().id()));
+            live.forEachNumberedBatch(
+                    slice.run(), slice.from(), slice.to(), (files, rows) -> action.accept(files, rows, looseRows));
+        }
     }
 
     private String uriOf(String path, boolean external) {

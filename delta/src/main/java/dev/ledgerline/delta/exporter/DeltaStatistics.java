@@ -15,6 +15,8 @@ import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Leaves only the statistics that no reader of Delta Lake takes for more than they say. Not thread-safe. */
 final class DeltaStatistics {
@@ -46,9 +48,12 @@ final class DeltaStatistics {
                 .toList();
     }
 
-    void loosen(RowBatch files) {
+    /** @param isLoose whether a row's bounds may not be values of its file */
+    void loosen(RowBatch files, IntPredicate isLoose) {
         Contradictions.removeFrom(files);
         leaves.forEach(leaf -> loosenBounds(leaf, files));
+        IntStream.range(0, files.rows()).filter(isLoose).forEach(row -> leaveUnbounded(files, row));
+        // Even a tight bound of zero has been given the sign that covers both zeros.
         LongVector records = files.longs(StreamId.NUM_RECORDS);
         for (int row = files.rows() - 1; row >= 0 && !hasUnboundedFile; row--) {
             if (!records.isPresent(row) || records.get(row) > 0) {
@@ -103,7 +108,7 @@ final class DeltaStatistics {
 
     /**
      * Spark answers MIN and MAX from the bounds, even from those marked as not tight, if every file has both or holds only
-     * nulls. A committed bound need not be a value of its file, so one file has to be neither.
+     * nulls. A committed bound need not be a value of its file, so such a file has to be neither.
      */
     private static void leaveUnbounded(RowBatch files, int row) {
         for (StreamId stream : files.streams()) {

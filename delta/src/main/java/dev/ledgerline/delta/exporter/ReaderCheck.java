@@ -7,10 +7,15 @@ import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.Rounding;
 import dev.ledgerline.core.action.ValueCodec;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.parquet.Hazard;
 import dev.ledgerline.core.parquet.Hazards;
 import dev.ledgerline.core.parquet.HiveFolders;
+import dev.ledgerline.core.parquet.Int96Pages;
+import dev.ledgerline.core.parquet.StoredChunk;
 import dev.ledgerline.core.parquet.StoredFooter;
+import dev.ledgerline.core.parquet.StoredPartitions;
 import dev.ledgerline.core.run.Contradictions;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
@@ -18,13 +23,17 @@ import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.delta.log.LogPaths;
-import dev.ledgerline.delta.parquet.Int96Values;
+import dev.ledgerline.delta.parquet.DecimalValues;
 import dev.ledgerline.delta.parquet.ParquetInput;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +49,17 @@ final class ReaderCheck {
     private final Store importedFolder;
     private final String target;
     private final Hazards hazards;
+    private final Int96Pages int96;
+    private final Map<String, Leaf> answered;
+    private final Set<String> comparedColumns;
     private final List<Field> partitionColumns;
     private final List<ValueCodec> codecs;
     private final AtomicReference<@Nullable String> misleadingPath = new AtomicReference<>();
     private final AtomicReference<@Nullable String> respelledPath = new AtomicReference<>();
 
-    ReaderCheck(TableDefinition table, Store ownFolder, Store importedFolder, String target) {
+    ReaderCheck(TableDefinition table, Store ownFolder, Store importedFolder, String target, MemoryBudget memory) {
+        int96 = new Int96Pages(memory, Use.MAINTENANCE);
+        answered = FooterBounds.answeredLeaves(table);
         this.table = table;
         requiredLeaves = table.leaves().stream()
                 .filter(leaf -> Fields.along(table.schema(), leaf).stream().anyMatch(field -> !field.nullable()))
@@ -55,6 +69,8 @@ final class ReaderCheck {
         this.target = target;
         hazards = new Hazards(table);
         partitionColumns = table.partitionColumns();
+        comparedColumns = new HashSet<>(answered.keySet());
+        partitionColumns.forEach(column -> comparedColumns.add(column.physicalName()));
         codecs = partitionColumns.stream()
                 .map(column -> ValueCodec.of(column.type()))
                 .toList();
@@ -77,19 +93,27 @@ final class ReaderCheck {
         return columnsWithNulls;
     }
 
-    /** Refuses a file whose values a reader may get wrong, and notes what the log can make up for. */
-    void inspect(RowBatch files) {
+    /**
+     * Refuses a file whose values a reader may get wrong, and notes what the log can make up for.
+     *
+     * @param loose told of each row whose bounds are not known to be values of its file
+     */
+    void inspect(RowBatch files, IntConsumer loose) {
         Contradictions.removeFrom(files);
         for (int row = 0; row < files.rows(); row++) {
-            StoredFooter footer = StoredFooter.of(
-                    folderOf(files, row), files.paths().text(row), files.sizes().get(row), Integer.MAX_VALUE);
-            if (footer != null) {
-                requireNoHazard(footer, files, row);
+            FooterBounds bounds = new FooterBounds(answered, files, row);
+            StoredPartitions stored = new StoredPartitions(table, i -> partitionValues(files, i), row);
+            StoredFooter footer = footerOf(files, row, comparedColumns, bounds.andThen(stored));
+            List<Hazard> found =
+                    footer == null ? List.of() : stored.addedTo(hazards.standing(hazards.of(footer), files, row));
+            requireNoHazard(found, files, row);
+            if (!bounds.areTight()) {
+                loose.accept(row);
             }
             if (LogPaths.isRespelledByDeltaRs(LogPaths.uriOf(target, locationOf(files, row)))) {
                 respelledPath.set(locationOf(files, row));
             }
-            if (!partitionColumns.isEmpty() && misleadingPath() == null && misleads(footer, files, row)) {
+            if (!partitionColumns.isEmpty() && misleadingPath() == null && misleads(footer, found, files, row)) {
                 misleadingPath.set(locationOf(files, row));
             }
             for (Leaf leaf : requiredLeaves) {
@@ -100,8 +124,19 @@ final class ReaderCheck {
         }
     }
 
-    private void requireNoHazard(StoredFooter footer, RowBatch files, int row) {
-        for (Hazard hazard : hazards.standing(hazards.of(footer), files, row)) {
+    private @Nullable StoredFooter footerOf(
+            RowBatch files, int row, Set<String> columns, Consumer<StoredChunk> chunks) {
+        return StoredFooter.of(
+                folderOf(files, row),
+                files.paths().text(row),
+                files.sizes().get(row),
+                Integer.MAX_VALUE,
+                columns,
+                chunks);
+    }
+
+    private void requireNoHazard(List<Hazard> found, RowBatch files, int row) {
+        for (Hazard hazard : found) {
             boolean harms = hazard.harms(Hazard.Engine.DELTA_ON_SPARK) || hazard.harms(Hazard.Engine.DELTA_RS);
             if (harms && !valuesRuleOut(hazard, files, row)) {
                 throw LedgerlineException.badRequest("%s %s, so Delta Lake's readers may give wrong rows for it. %s"
@@ -110,42 +145,64 @@ final class ReaderCheck {
         }
     }
 
-    /** Spark writes INT96 by default, and keeps no statistics of arrays, maps or late columns. */
     private boolean valuesRuleOut(Hazard hazard, RowBatch files, int row) {
-        return hazard.cause() == Hazard.Cause.FAR_INT96
-                && Int96Values.allMatch(
-                        new ParquetInput(folderOf(files, row), files.paths().text(row)),
-                        table.schema().get(hazard.column()).physicalName(),
-                        Hazards::fitsNanoseconds);
+        String column = table.schema().get(hazard.column()).physicalName();
+        return switch (hazard.cause()) {
+            case FAR_INT96 ->
+                int96.fitNanoseconds(
+                        folderOf(files, row),
+                        files.paths().text(row),
+                        files.sizes().get(row),
+                        column);
+            case BOUNDS -> hasTrueBounds(column, files, row);
+            default -> false;
+        };
+    }
+
+    private boolean hasTrueBounds(String column, RowBatch files, int row) {
+        List<StoredChunk> chunks = new ArrayList<>();
+        return footerOf(files, row, Set.of(column), chunks::add) != null
+                && !chunks.isEmpty()
+                && DecimalValues.lieWithinBounds(
+                        new ParquetInput(folderOf(files, row), files.paths().text(row)), column, chunks);
     }
 
     private boolean mayHoldNulls(Leaf leaf, RowBatch files, int row) {
         int partition = table.partitionBy().indexOf(leaf.path().get(0));
         if (partition >= 0) {
-            return !files.vector(
-                            StreamId.partition(partition, codecs.get(partition).kind()))
-                    .isPresent(row);
+            return !partitionValues(files, partition).isPresent(row);
         }
         LongVector nulls = files.longs(StreamId.nullCount(leaf.ordinal()));
         return !nulls.isPresent(row) || nulls.get(row) > 0;
     }
 
-    private boolean misleads(@Nullable StoredFooter footer, RowBatch files, int row) {
+    private boolean misleads(@Nullable StoredFooter footer, List<Hazard> found, RowBatch files, int row) {
         String path = files.paths().text(row);
         boolean repeatsSign = path.indexOf('=') != path.lastIndexOf('=');
         Map<String, @Nullable String> stated =
                 HiveFolders.valuesIn(repeatsSign ? UNPARSED_FOLDER.matcher(path).replaceAll("") : path);
         for (int i = 0; i < partitionColumns.size(); i++) {
             Field column = partitionColumns.get(i);
-            Vector values = files.vector(StreamId.partition(i, codecs.get(i).kind()));
+            Vector values = partitionValues(files, i);
             boolean wrong = stated.containsKey(column.name())
                     ? !isSame(codecs.get(i), stated.get(column.name()), values, row)
-                    : values.isPresent(row) && isReadWithout(column, footer, files, row);
+                    : holdsAnother(column, found)
+                            || (values.isPresent(row) && isReadWithout(column, footer, files, row));
             if (wrong) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean holdsAnother(Field column, List<Hazard> found) {
+        return found.stream()
+                .anyMatch(hazard -> hazard.cause() == Hazard.Cause.OTHER_PARTITION
+                        && table.schema().get(hazard.column()).equals(column));
+    }
+
+    private Vector partitionValues(RowBatch files, int column) {
+        return files.vector(StreamId.partition(column, codecs.get(column).kind()));
     }
 
     private static boolean isSame(ValueCodec codec, @Nullable String text, Vector values, int row) {

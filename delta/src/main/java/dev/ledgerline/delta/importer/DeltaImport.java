@@ -82,16 +82,21 @@ public final class DeltaImport {
             String name,
             Resources resources,
             LongConsumer progress) {
-        String folder = store.under(name).location() + "/";
-        if (folder.startsWith(source.location() + "/") || (source.location() + "/").startsWith(folder)) {
-            throw LedgerlineException.badRequest("The table's folder " + folder + " overlaps the Delta table's, which"
-                    + " must stay unchanged. Choose another store or table name.");
-        }
+        requireApart(source, store, name);
         DeltaImport delta = new DeltaImport(source, writerZone, resources, progress);
         try (Ledger ledger = Ledger.embedded(store, resources)) {
             return ledger.tables().contains(name)
                     ? delta.update(ledger.table(name), store.under(name))
                     : delta.fill(ledger.create(name, delta.definition), store.under(name));
+        }
+    }
+
+    /** Writes nothing, so it can come before the store is checked. */
+    public static void requireApart(Store source, Store store, String name) {
+        String folder = store.under(name).location() + "/";
+        if (folder.startsWith(source.location() + "/") || (source.location() + "/").startsWith(folder)) {
+            throw LedgerlineException.badRequest("The table's folder " + folder + " overlaps the Delta table's, which"
+                    + " must stay unchanged. Choose another store or table name.");
         }
     }
 

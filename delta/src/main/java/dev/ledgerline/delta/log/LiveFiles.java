@@ -4,6 +4,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
@@ -25,13 +26,18 @@ public final class LiveFiles {
 
     /** Among the run's rows from {@code first} to before {@code end}. The action may change the batch. */
     public void forEachBatch(MaskedRun run, int first, int end, Consumer<RowBatch> action) {
+        forEachNumberedBatch(run, first, end, (files, rows) -> action.accept(files));
+    }
+
+    /** Also tells which row of the run each of the batch is. */
+    public void forEachNumberedBatch(MaskedRun run, int first, int end, BiConsumer<RowBatch, int[]> action) {
         RoaringBitmap live = RoaringBitmap.bitmapOfRange(first, end);
         run.dead().removeFrom(live);
         int[] rows = new int[Math.min(batchRows, live.getCardinality())];
         for (BatchIterator next = live.getBatchIterator(); next.hasNext(); ) {
             batch.clear();
             reader.readRows(run.run(), rows, 0, next.nextBatch(rows), batch);
-            action.accept(batch);
+            action.accept(batch, rows);
         }
     }
 }

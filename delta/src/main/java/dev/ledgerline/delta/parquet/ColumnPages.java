@@ -2,18 +2,12 @@ package dev.ledgerline.delta.parquet;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
-import io.airlift.compress.Decompressor;
-import io.airlift.compress.lz4.Lz4Decompressor;
-import io.airlift.compress.snappy.SnappyDecompressor;
-import io.airlift.compress.zstd.ZstdDecompressor;
-import java.io.ByteArrayInputStream;
+import dev.ledgerline.core.parquet.PageCodecs;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.zip.CRC32;
-import java.util.zip.GZIPInputStream;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.page.DataPage;
 import org.apache.parquet.column.page.DataPageV1;
@@ -136,28 +130,6 @@ final class ColumnPages implements PageReader {
     }
 
     private BytesInput expand(byte[] body, int offset, int size) throws IOException {
-        return BytesInput.from(
-                switch (chunk.getCodec()) {
-                    case UNCOMPRESSED -> offset == 0 ? body : Arrays.copyOfRange(body, offset, body.length);
-                    case SNAPPY -> expand(new SnappyDecompressor(), body, offset, size);
-                    case ZSTD -> expand(new ZstdDecompressor(), body, offset, size);
-                    case LZ4_RAW -> expand(new Lz4Decompressor(), body, offset, size);
-                    case GZIP -> gunzip(body, offset, size);
-                    default -> throw new IOException("its compression, " + chunk.getCodec() + ", is not supported");
-                });
-    }
-
-    private static byte[] expand(Decompressor codec, byte[] body, int offset, int size) throws IOException {
-        byte[] expanded = new byte[size];
-        if (codec.decompress(body, offset, body.length - offset, expanded, 0, size) != size) {
-            throw new IOException("a page is cut short");
-        }
-        return expanded;
-    }
-
-    private static byte[] gunzip(byte[] body, int offset, int size) throws IOException {
-        try (InputStream expanded = new GZIPInputStream(new ByteArrayInputStream(body, offset, body.length - offset))) {
-            return expanded.readNBytes(size);
-        }
+        return BytesInput.from(PageCodecs.expand(chunk.getCodec().getParquetCompressionCodec(), body, offset, size));
     }
 }

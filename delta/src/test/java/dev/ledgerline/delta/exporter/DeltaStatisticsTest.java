@@ -39,6 +39,6 @@ class DeltaStatisticsTest {
     }
 
     private void loosen(DataType type) {
-        new DeltaStatistics(TableDefinition.of(List.of(Field.of("x", type)), List.of())).loosen(files);
+        new DeltaStatistics(TableDefinition.of(List.of(Field.of("x", type)), List.of())).loosen(files, row -> false);
     }
 }

@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
+import dev.ledgerline.core.parquet.Hazard;
 import dev.ledgerline.core.run.RunId;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,15 @@ record CheckedPage(Map<RunId, CheckedRows> runs, Map<RunId, RoaringBitmap> mispl
     boolean isMisplaced(RunId run, int row) {
         RoaringBitmap rows = misplaced.get(run);
         return rows != null && rows.contains(row);
+    }
+
+    /** Whether the file's own partition columns are known to read as its committed values. */
+    boolean holdsPartitionValues(RunId run, int row) {
+        return Objects.requireNonNull(runs.get(run))
+                .gapsOf(row)
+                .filter(gaps ->
+                        gaps.absent().isEmpty() && gaps.hazards().stream().noneMatch(Hazard::isPartition))
+                .isPresent();
     }
 
     /** The count in the footer of a file that was committed without one. */

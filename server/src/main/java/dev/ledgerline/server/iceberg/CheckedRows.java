@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -63,11 +65,24 @@ final class CheckedRows {
         return rows;
     }
 
-    synchronized List<Hazard> hazardsOf(int row) {
+    /** Empty for a file that is absent or is no Parquet. */
+    synchronized Optional<ColumnLookup.Gaps> gapsOf(int row) {
         return byGaps.entrySet().stream()
                 .filter(group -> group.getValue().contains(row))
-                .flatMap(group -> group.getKey().hazards().stream())
-                .toList();
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    /** Notes that the file's values rule a hazard out. */
+    synchronized void clear(int row, Hazard hazard) {
+        gapsOf(row).ifPresent(gaps -> {
+            Objects.requireNonNull(byGaps.get(gaps)).remove(row);
+            add(
+                    row,
+                    gaps.with(gaps.hazards().stream()
+                            .filter(other -> !other.equals(hazard))
+                            .toList()));
+        });
     }
 
     /** Returns the bytes that are held afterwards. */

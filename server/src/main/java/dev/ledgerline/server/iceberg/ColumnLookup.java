@@ -53,6 +53,10 @@ final class ColumnLookup {
     record Gaps(BitSet misplaced, BitSet absent, List<Hazard> hazards) {
         private static final int HAZARD_BYTES = 512;
 
+        Gaps with(List<Hazard> others) {
+            return new Gaps(misplaced, absent, others);
+        }
+
         long bytes() {
             return ((long) misplaced.size() + absent.size()) / Byte.SIZE + (long) HAZARD_BYTES * hazards.size();
         }

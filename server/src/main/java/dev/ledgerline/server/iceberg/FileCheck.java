@@ -2,10 +2,15 @@ package dev.ledgerline.server.iceberg;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.parquet.Hazard;
 import dev.ledgerline.core.parquet.Hazards;
+import dev.ledgerline.core.parquet.Int96Pages;
 import dev.ledgerline.core.parquet.StoredFooter;
+import dev.ledgerline.core.parquet.StoredPartitions;
 import dev.ledgerline.core.plan.Selection;
 import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.Contradictions;
@@ -27,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -41,6 +47,9 @@ final class FileCheck {
     /** Half of the threads that wait for the store, so that commits keep the others. */
     private static final int READERS = 16;
 
+    /** Each holds a page of a file. */
+    private static final int PAGE_READERS = 4;
+
     private static final int BATCH_FILES = 1_024;
 
     private final Resources resources;
@@ -51,6 +60,10 @@ final class FileCheck {
     private final FileValues values;
     private final Store ownFolder;
     private final List<Planned> batch = new ArrayList<>();
+
+    /** The committed values of each partition column, in the order of the batch. */
+    private final List<Vector> batchPartitions;
+
     private @Nullable Store importedFolder;
 
     /** Names the rows of a run that have passed. A new column may claim an id or a name that was harmless before. */
@@ -66,8 +79,10 @@ final class FileCheck {
         this.table = table;
         columns = new ColumnLookup(table.definition(), new IcebergSchema(table.definition()));
         hazards = new Hazards(table.definition());
-        values = new FileValues(
-                table.definition().partitionColumns().stream().map(Field::type).toList());
+        List<DataType> partitionTypes =
+                table.definition().partitionColumns().stream().map(Field::type).toList();
+        values = new FileValues(partitionTypes);
+        batchPartitions = FileValues.vectorsOf(partitionTypes);
         // Opened without the disk cache, which is for metadata.
         ownFolder = Stores.open(table.location());
     }
@@ -75,7 +90,9 @@ final class FileCheck {
     /** @param filtered the columns of the filter, which need not be among the {@code selected} ones */
     CheckedPage requireReadable(Collection<Selection> files, BitSet selected, BitSet filtered) {
         Map<RunId, CheckedRows> checked = check(files);
-        requireNoHazard(files, checked, hazard -> matters(hazard, selected, filtered));
+        Predicate<Hazard> matters = hazard -> matters(hazard, selected, filtered);
+        readInt96(files, checked, matters.and(hazard -> hazard.cause() == Hazard.Cause.FAR_INT96));
+        requireNoHazard(files, checked, matters);
         if (reader == Reader.PYICEBERG) {
             requirePartitionValues(files, checked, selected, filtered);
             return new CheckedPage(checked, Map.of());
@@ -134,6 +151,51 @@ final class FileCheck {
         return found;
     }
 
+    /** Spark writes INT96 by default, and keeps no statistics of arrays, maps or late columns. */
+    private void readInt96(Collection<Selection> files, Map<RunId, CheckedRows> checked, Predicate<Hazard> doubted) {
+        Int96Pages pages = new Int96Pages(resources.memory(), Use.PLAN);
+        AtomicBoolean isRefused = new AtomicBoolean();
+        for (Selection found :
+                having(files, checked, gaps -> gaps.hazards().stream().anyMatch(doubted))) {
+            CheckedRows passed = passedOf(found, checked);
+            List<Planned> unread = new ArrayList<>();
+            for (EntryCursor entry = found.run().entries(found.rows()); entry.advance(); ) {
+                unread.add(new Planned(
+                        folderOf(entry), entry.path(), entry.size(), found.run(), entry.row(), true, passed));
+            }
+            resources.cores().forEachBlocking(Math.min(PAGE_READERS, unread.size()), first -> {
+                for (int i = first; i < unread.size() && !isRefused.get(); i += PAGE_READERS) {
+                    Planned file = unread.get(i);
+                    for (Hazard hazard : hazardsOf(passed, file.row, doubted)) {
+                        String column = table.schema().get(hazard.column()).physicalName();
+                        if (pages.fitNanoseconds(file.folder, file.path, file.size, column)) {
+                            passed.clear(file.row, hazard);
+                        } else {
+                            isRefused.set(true);
+                            throw refusal(file.folder, file.path, hazard);
+                        }
+                    }
+                }
+            });
+        }
+    }
+
+    private static CheckedRows passedOf(Selection files, Map<RunId, CheckedRows> checked) {
+        return Objects.requireNonNull(checked.get(files.run().ref().id()));
+    }
+
+    private static List<Hazard> hazardsOf(CheckedRows passed, int row, Predicate<Hazard> wanted) {
+        return passed.gapsOf(row).stream()
+                .flatMap(gaps -> gaps.hazards().stream())
+                .filter(wanted)
+                .toList();
+    }
+
+    private static LedgerlineException refusal(Store folder, String path, Hazard hazard) {
+        return LedgerlineException.badRequest("%s/%s %s, so Iceberg may give wrong rows for it. %s"
+                .formatted(folder.location(), path, hazard.problem(), Hazards.REMEDY));
+    }
+
     private void requireNoHazard(
             Collection<Selection> files, Map<RunId, CheckedRows> checked, Predicate<Hazard> matters) {
         List<Selection> harmed =
@@ -142,12 +204,10 @@ final class FileCheck {
             Selection found = harmed.get(0);
             EntryCursor entry = found.run().entries(found.rows());
             entry.advance();
-            Hazard hazard = Objects.requireNonNull(checked.get(found.run().ref().id())).hazardsOf(entry.row()).stream()
-                    .filter(matters)
+            Hazard hazard = hazardsOf(passedOf(found, checked), entry.row(), matters).stream()
                     .findFirst()
                     .orElseThrow();
-            throw LedgerlineException.badRequest("%s/%s %s, so Iceberg may give wrong rows for it. %s"
-                    .formatted(folderOf(entry).location(), entry.path(), hazard.problem(), Hazards.REMEDY));
+            throw refusal(folderOf(entry), entry.path(), hazard);
         }
     }
 
@@ -186,7 +246,7 @@ final class FileCheck {
         return LedgerlineException.badRequest(
                 ("%s/%s has no Parquet field ids, and a selected column that is a struct or is not where its id says."
                                 + " Iceberg's generic, Arrow and Flink readers would give wrong values for it. Select other columns, or copy its rows with"
-                                + " 'ledgerline append' and remove it. If this client applies the name mapping, set the catalog property header.%s=true.")
+                                + " 'ledgerline append' and remove it. If this client is Spark, set the catalog property header.%s=true.")
                         .formatted(folderOf(entry).location(), entry.path(), Reader.HEADER));
     }
 
@@ -196,7 +256,11 @@ final class FileCheck {
 
     private void enqueue(Run run, RoaringBitmap rows, CheckedRows passed) {
         for (EntryCursor entry = run.entries(rows); entry.advance(); ) {
-            boolean counted = values.recordCounts().isPresent(values.seek(run, entry.row()));
+            int index = values.seek(run, entry.row());
+            boolean counted = values.recordCounts().isPresent(index);
+            for (int column = 0; column < batchPartitions.size(); column++) {
+                batchPartitions.get(column).copy(batch.size(), values.partitionValues(column), index);
+            }
             batch.add(new Planned(folderOf(entry), entry.path(), entry.size(), run, entry.row(), counted, passed));
             if (batch.size() == BATCH_FILES) {
                 readBatch();
@@ -205,13 +269,15 @@ final class FileCheck {
     }
 
     private void readBatch() {
+        TableDefinition definition = table.definition();
         resources.cores().forEachBlocking(Math.min(READERS, batch.size()), first -> {
             StoredFooter lastGood = null;
             ColumnLookup.Gaps gaps = null;
             for (int i = first; i < batch.size(); i += READERS) {
                 Planned file = batch.get(i);
-                StoredFooter footer =
-                        StoredFooter.of(file.folder, file.path, file.size, StoredFooter.SMALL_SCHEMA_BYTES);
+                StoredPartitions stored = new StoredPartitions(definition, batchPartitions::get, i);
+                StoredFooter footer = StoredFooter.of(
+                        file.folder, file.path, file.size, StoredFooter.SMALL_SCHEMA_BYTES, stored.columns(), stored);
                 if (footer == null) {
                     requireCounted(file);
                     continue;
@@ -225,21 +291,22 @@ final class FileCheck {
                 if (!file.counted) {
                     file.passed.addRecordCount(file.row, footer.records());
                 }
-                file.passed.add(file.row, withoutRuledOut(gaps, file));
+                file.passed.add(file.row, gaps.with(stored.addedTo(standing(gaps.hazards(), file))));
             }
         });
         batch.clear();
+        batchPartitions.forEach(Vector::clear);
     }
 
     /** Most files in the legacy calendar or with INT96 hold no value that is far enough out for it to matter. */
-    private ColumnLookup.Gaps withoutRuledOut(ColumnLookup.Gaps gaps, Planned file) {
-        if (gaps.hazards().stream().noneMatch(Hazard::dependsOnValues)) {
-            return gaps;
+    private List<Hazard> standing(List<Hazard> possible, Planned file) {
+        if (possible.stream().noneMatch(Hazard::dependsOnValues)) {
+            return possible;
         }
         RowBatch statistics = new RowBatch();
         new BlockReader().readRows(file.run, new int[] {file.row}, 0, 1, statistics);
         Contradictions.removeFrom(statistics);
-        return new ColumnLookup.Gaps(gaps.misplaced(), gaps.absent(), hazards.standing(gaps.hazards(), statistics, 0));
+        return hazards.standing(possible, statistics, 0);
     }
 
     /** A Java client opens a file whose count is unknown, and so finds the damage itself. PyIceberg adds up the -1. */

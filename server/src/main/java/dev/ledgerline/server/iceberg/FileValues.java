@@ -24,7 +24,11 @@ final class FileValues {
     private int blockEnd;
 
     FileValues(List<DataType> partitionTypes) {
-        partitionValues = partitionTypes.stream()
+        partitionValues = vectorsOf(partitionTypes);
+    }
+
+    static List<Vector> vectorsOf(List<DataType> types) {
+        return types.stream()
                 .map(type -> ValueCodec.of(type).kind().newVector())
                 .toList();
     }

@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.server.http.Exchange;
 
@@ -11,11 +12,12 @@ enum Reader {
     /** May go by position. Its plan is refused. */
     UNKNOWN,
 
-    /** Spark, or another reader with Spark's options. It gets those files with {@link EmptyDeletes}. */
+    /**
+     * Spark, or a reader that has Spark's options or claims to be Spark. It gets those files with {@link EmptyDeletes},
+     * which stop any other. Older coordinators' tokens have a second name for it.
+     */
+    @JsonAlias("DECLARED")
     LIKE_SPARK,
-
-    /** Has said that it applies the name mapping. */
-    DECLARED,
 
     /** Applies the name mapping, and needs {@link PyIcebergPartitions}. Polars plans through it too. */
     PYICEBERG;
@@ -31,7 +33,7 @@ enum Reader {
             return PYICEBERG;
         }
         if ("true".equalsIgnoreCase(exchange.header(HEADER))) {
-            return DECLARED;
+            return LIKE_SPARK;
         }
         boolean likeSpark = request.hasNonNull("snapshot-id")
                 && !request.path("case-sensitive").asBoolean(true);

@@ -156,8 +156,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                         planned,
                         page.selectedAmong(newest.schema().size()),
                         SelectedColumns.inFilter(filter, newest.schema()));
-        boolean withDeletes =
-                page.reader() == Reader.LIKE_SPARK && !checked.misplaced().isEmpty();
+        boolean withDeletes = !checked.misplaced().isEmpty();
         TaskFormat format = new TaskFormat(
                 fields,
                 view.definition(),

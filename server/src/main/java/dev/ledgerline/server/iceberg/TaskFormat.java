@@ -10,6 +10,7 @@ import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.plan.PlanFormat;
 import dev.ledgerline.core.plan.Selection;
+import dev.ledgerline.core.run.DoubleVector;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
@@ -25,16 +26,10 @@ import org.jspecify.annotations.Nullable;
  * with a comma, and {@link ScanPlanning} drops the first one.
  */
 final class TaskFormat implements PlanFormat {
-    private static final byte[] START =
-            literal(",{\"data-file\":{\"spec-id\":0,\"content\":\"data\",\"file-format\":\"parquet\",\"file-path\":");
+    private static final byte[] START = startOf(0);
+    private static final byte[] START_WITHOUT_PARTITION = startOf(1);
     private static final byte[] SIZE = literal(",\"file-size-in-bytes\":");
     private static final byte[] RECORDS = literal(",\"record-count\":");
-
-    /**
-     * Iceberg's generic reader refuses a file that has key metadata, even if that is empty. The others ask the table's
-     * encryption manager, which hands them the file as it is. This stops it even in a catalog that declares the name mapping.
-     */
-    private static final byte[] NOT_FOR_GENERIC_READER = literal(",\"key-metadata\":\"\"");
 
     private static final byte[] WITH_DELETES = literal(",\"delete-file-references\":[0]");
     private static final byte[] FILE_END = literal("]}");
@@ -51,11 +46,10 @@ final class TaskFormat implements PlanFormat {
     private final byte[] end;
     private final Reader reader;
     private final CheckedPage checked;
-    private final boolean withDeletes;
 
     /**
      * @param fields those of the reply that precede the tasks, each followed by a comma
-     * @param deletes the delete file that misplaced files come with. Without one, they come with empty key metadata
+     * @param deletes the delete file that misplaced files come with, if there are any
      */
     TaskFormat(
             String fields,
@@ -68,9 +62,8 @@ final class TaskFormat implements PlanFormat {
         this.reader = reader;
         this.checked = checked;
         this.mostPartitionBytes = RowSizes.of(table, false).mostPartitionBytes();
-        this.withDeletes = deletes != null;
         this.header =
-                "{" + fields + (withDeletes ? "\"delete-files\":[" + deletes + "]," : "") + "\"file-scan-tasks\":[";
+                "{" + fields + (deletes != null ? "\"delete-files\":[" + deletes + "]," : "") + "\"file-scan-tasks\":[";
         this.partitionTypes = table.partitionColumns().stream().map(Field::type).toList();
         this.ownFolder = folder(location);
         this.importedFolder = folder(Objects.requireNonNullElse(table.root(), location));
@@ -99,6 +92,11 @@ final class TaskFormat implements PlanFormat {
         return new RowSizes(mostPartitionBytes, end.length < LONG_RESIDUAL_BYTES ? 0 : end.length, 0);
     }
 
+    private static byte[] startOf(int specId) {
+        return literal(",{\"data-file\":{\"spec-id\":" + specId
+                + ",\"content\":\"data\",\"file-format\":\"parquet\",\"file-path\":");
+    }
+
     private static byte[] folder(String location) {
         return (location.endsWith("/") ? location : location + "/").getBytes(StandardCharsets.UTF_8);
     }
@@ -119,21 +117,32 @@ final class TaskFormat implements PlanFormat {
             return out.view();
         }
 
+        private boolean isNaN(int index) {
+            for (int column = 0; column < partitionTypes.size(); column++) {
+                if (values.partitionValues(column) instanceof DoubleVector numbers
+                        && numbers.isPresent(index)
+                        && Double.isNaN(numbers.get(index))) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
         private void write(RunId run, EntryCursor entry, int index) {
             boolean withheld = checked.isMisplaced(run, entry.row());
             LongVector counts = values.recordCounts();
             fullPath.clear();
             fullPath.raw((entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder)
                     .raw(entry.pathBytes(), 0, entry.pathLength());
-            out.raw(START).string(fullPath.array(), 0, fullPath.size());
+            // JSON has no number for NaN. Under the spec without fields, a client takes the values from the file.
+            boolean fromFile =
+                    reader != Reader.PYICEBERG && isNaN(index) && checked.holdsPartitionValues(run, entry.row());
+            out.raw(fromFile ? START_WITHOUT_PARTITION : START).string(fullPath.array(), 0, fullPath.size());
             out.raw(SIZE).number(entry.size());
             out.raw(RECORDS)
                     .number(counts.isPresent(index) ? counts.get(index) : checked.recordCount(run, entry.row()));
-            if (withheld && !withDeletes) {
-                out.raw(NOT_FOR_GENERIC_READER);
-            }
             out.raw(PARTITION);
-            for (int column = 0; column < partitionTypes.size(); column++) {
+            for (int column = 0; !fromFile && column < partitionTypes.size(); column++) {
                 if (column > 0) {
                     out.raw(',');
                 }
@@ -144,7 +153,7 @@ final class TaskFormat implements PlanFormat {
                 }
             }
             out.raw(FILE_END);
-            if (withheld && withDeletes) {
+            if (withheld) {
                 out.raw(WITH_DELETES);
             }
             out.raw(end);

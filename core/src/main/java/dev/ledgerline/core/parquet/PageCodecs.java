@@ -1,0 +1,43 @@
+package dev.ledgerline.core.parquet;
+
+import io.airlift.compress.Decompressor;
+import io.airlift.compress.lz4.Lz4Decompressor;
+import io.airlift.compress.snappy.SnappyDecompressor;
+import io.airlift.compress.zstd.ZstdDecompressor;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import org.apache.parquet.format.CompressionCodec;
+
+/** Decompresses Parquet's pages. A module that uses it declares aircompressor. */
+public final class PageCodecs {
+    private PageCodecs() {}
+
+    /** Expands the body from {@code offset} on, to {@code size} bytes. */
+    public static byte[] expand(CompressionCodec codec, byte[] body, int offset, int size) throws IOException {
+        return switch (codec) {
+            case UNCOMPRESSED -> offset == 0 ? body : Arrays.copyOfRange(body, offset, body.length);
+            case SNAPPY -> expand(new SnappyDecompressor(), body, offset, size);
+            case ZSTD -> expand(new ZstdDecompressor(), body, offset, size);
+            case LZ4_RAW -> expand(new Lz4Decompressor(), body, offset, size);
+            case GZIP -> gunzip(body, offset, size);
+            default -> throw new IOException("its compression, " + codec + ", is not supported");
+        };
+    }
+
+    private static byte[] expand(Decompressor codec, byte[] body, int offset, int size) throws IOException {
+        byte[] expanded = new byte[size];
+        if (codec.decompress(body, offset, body.length - offset, expanded, 0, size) != size) {
+            throw new IOException("a page is cut short");
+        }
+        return expanded;
+    }
+
+    private static byte[] gunzip(byte[] body, int offset, int size) throws IOException {
+        try (InputStream expanded = new GZIPInputStream(new ByteArrayInputStream(body, offset, body.length - offset))) {
+            return expanded.readNBytes(size);
+        }
+    }
+}

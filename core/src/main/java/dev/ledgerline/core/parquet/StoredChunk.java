@@ -1,0 +1,164 @@
+package dev.ledgerline.core.parquet;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import dev.ledgerline.core.run.BytesVector;
+import dev.ledgerline.core.run.DoubleVector;
+import dev.ledgerline.core.run.Int128Vector;
+import dev.ledgerline.core.run.LongVector;
+import dev.ledgerline.core.run.Vector;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a footer says of one leaf in one row group.
+ *
+ * @param levels how many of the two kinds, of repetition and of definition, its pages have
+ */
+public record StoredChunk(StoredScalar leaf, int levels, ColumnMetaData metadata) {
+    /** No writer cuts a bound shorter. */
+    private static final int SHORTEST_CUT_BYTES = 16;
+
+    /** Beyond this, DuckDB may write none. */
+    private static final int LONGEST_SURE_BOUND_BYTES = 256;
+
+    /** The column of the file that it lies in. */
+    public String column() {
+        return metadata.getPath_in_schema().get(0);
+    }
+
+    public boolean holdsOnlyNulls() {
+        return metadata.getNum_values() == nulls();
+    }
+
+    /** Orders the least value against a committed one. Empty if the footer has none of that kind. */
+    public OptionalInt compareMinimum(Vector values, int row) {
+        return compare(bound(false), values, row);
+    }
+
+    public OptionalInt compareMaximum(Vector values, int row) {
+        return compare(bound(true), values, row);
+    }
+
+    /** The least or the greatest value of a decimal, without its point. */
+    public @Nullable BigInteger unscaledBound(boolean isMaximum) {
+        byte[] bound = bound(isMaximum);
+        return bound == null ? null : whole(bound);
+    }
+
+    /** Whether the statistics show a value other than this partition value, which may be null. */
+    public boolean contradicts(Vector values, int row) {
+        if (!values.isPresent(row)) {
+            return !holdsOnlyNulls() && (nulls() >= 0 || bound(false) != null);
+        }
+        return nulls() > 0
+                || (compareMinimum(values, row).isPresent()
+                        && compareMaximum(values, row).isPresent()
+                        && !confirms(values, row));
+    }
+
+    /** Whether the statistics show that each value is this partition value. */
+    public boolean confirms(Vector values, int row) {
+        if (!values.isPresent(row) || metadata.getNum_values() == 0) {
+            return holdsOnlyNulls();
+        }
+        OptionalInt low = compareMinimum(values, row);
+        OptionalInt high = compareMaximum(values, row);
+        if (low.isEmpty() || high.isEmpty()) {
+            return nulls() <= 0 && isKeptOutOfBounds(values, row);
+        }
+        boolean isExact = low.getAsInt() == 0 && high.getAsInt() == 0;
+        return nulls() <= 0 && (isExact || (high.getAsInt() >= 0 && areCutFrom(values, row)));
+    }
+
+    /** Writers give no bounds for such a value, and do for nearly any other. */
+    private static boolean isKeptOutOfBounds(Vector values, int row) {
+        return (values instanceof DoubleVector numbers && !Double.isFinite(numbers.get(row)))
+                || (values instanceof BytesVector texts && texts.length(row) > LONGEST_SURE_BOUND_BYTES);
+    }
+
+    /** A cut maximum ends in a higher character, which takes up to four bytes. */
+    private boolean areCutFrom(Vector values, int row) {
+        byte[] low = bound(false);
+        byte[] high = bound(true);
+        if (!(values instanceof BytesVector texts) || low == null || high == null) {
+            return false;
+        }
+        return low.length >= SHORTEST_CUT_BYTES
+                && Arrays.mismatch(low, texts.get(row)) == low.length
+                && Arrays.mismatch(low, high) >= low.length - Integer.BYTES;
+    }
+
+    /** Negative if unknown. */
+    private long nulls() {
+        if (metadata.getNum_values() == 0) {
+            return 0;
+        }
+        return metadata.isSetStatistics() && metadata.getStatistics().isSetNull_count()
+                ? metadata.getStatistics().getNull_count()
+                : -1;
+    }
+
+    private byte @Nullable [] bound(boolean isMaximum) {
+        Statistics statistics = metadata.getStatistics();
+        if (statistics == null) {
+            return null;
+        }
+        if (statistics.isSetMin_value() || statistics.isSetMax_value()) {
+            return isMaximum ? statistics.getMax_value() : statistics.getMin_value();
+        }
+        return isMaximum ? statistics.getMax() : statistics.getMin();
+    }
+
+    private OptionalInt compare(byte @Nullable [] bound, Vector values, int row) {
+        if (bound == null) {
+            return OptionalInt.empty();
+        }
+        Type stored = metadata.getType();
+        if (values instanceof BytesVector texts) {
+            return OptionalInt.of(Arrays.compareUnsigned(bound, texts.get(row)));
+        }
+        if (values instanceof DoubleVector numbers) {
+            ByteBuffer bytes = ByteBuffer.wrap(bound).order(LITTLE_ENDIAN);
+            if (bound.length != (stored == Type.FLOAT ? Float.BYTES : Double.BYTES)) {
+                return OptionalInt.empty();
+            }
+            // Adding zero makes the two zeros alike.
+            double number = stored == Type.FLOAT ? bytes.getFloat() : bytes.getDouble();
+            return OptionalInt.of(Double.compare(number + 0.0, numbers.get(row) + 0.0));
+        }
+        BigInteger number = whole(bound);
+        BigInteger committed = values instanceof Int128Vector wide
+                ? wide.get(row)
+                : BigInteger.valueOf(((LongVector) values).get(row));
+        return number == null ? OptionalInt.empty() : OptionalInt.of(number.compareTo(committed));
+    }
+
+    /** As a table keeps it: a timestamp in microseconds, and a decimal without its point. */
+    private @Nullable BigInteger whole(byte[] bound) {
+        if (leaf.isDecimalInBytes()) {
+            return bound.length == 0 ? null : new BigInteger(bound);
+        }
+        ByteBuffer bytes = ByteBuffer.wrap(bound).order(LITTLE_ENDIAN);
+        Long number =
+                switch (metadata.getType()) {
+                    case BOOLEAN -> bound.length == 1 ? Long.valueOf(bound[0]) : null;
+                    case INT32 -> bound.length == Integer.BYTES ? Long.valueOf(bytes.getInt()) : null;
+                    case INT64 -> bound.length == Long.BYTES ? Long.valueOf(bytes.getLong()) : null;
+                    case INT96 ->
+                        bound.length == Int96Pages.VALUE_BYTES ? Long.valueOf(Int96Pages.nextMicros(bytes)) : null;
+                    default -> null;
+                };
+        if (number == null) {
+            return null;
+        }
+        return BigInteger.valueOf(leaf.isInMilliseconds() ? TimeUnit.MILLISECONDS.toMicros(number) : number);
+    }
+}

@@ -1,0 +1,71 @@
+package dev.ledgerline.core.parquet;
+
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.parquet.Hazard.Cause;
+import dev.ledgerline.core.run.Vector;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** Compares the partition columns that one file holds with its committed values, by the chunks of its footer. */
+public final class StoredPartitions implements Consumer<StoredChunk> {
+    private final TableDefinition table;
+    private final List<String> names;
+    private final IntFunction<Vector> committed;
+    private final int row;
+    private final BitSet contradicted = new BitSet();
+    private final BitSet unconfirmed = new BitSet();
+
+    /** @param committed the values of each partition column, with the file's at {@code row} */
+    public StoredPartitions(TableDefinition table, IntFunction<Vector> committed, int row) {
+        this.table = table;
+        this.committed = committed;
+        this.row = row;
+        names = table.partitionColumns().stream().map(Field::physicalName).toList();
+    }
+
+    /** Those whose chunks it needs. */
+    public Set<String> columns() {
+        return Set.copyOf(names);
+    }
+
+    @Override
+    public void accept(StoredChunk chunk) {
+        int column = names.indexOf(chunk.column());
+        if (column >= 0 && !chunk.confirms(committed.apply(column), row)) {
+            (chunk.contradicts(committed.apply(column), row) ? contradicted : unconfirmed).set(column);
+        }
+    }
+
+    /**
+     * The file's hazards, with those of its partition values.
+     *
+     * @param others a column with one of these may mean something else by its bounds, and is not compared
+     */
+    public List<Hazard> addedTo(List<Hazard> others) {
+        List<Hazard> all = new ArrayList<>(others);
+        for (int i = 0; i < names.size(); i++) {
+            Field column = table.partitionColumns().get(i);
+            int position = table.schema().indexOf(column);
+            if (others.stream().anyMatch(other -> other.column() == position && other.hidesValues())) {
+                continue;
+            }
+            String holds = "holds the partition column '" + column.name() + "' ";
+            if (contradicted.get(i)) {
+                all.add(new Hazard(
+                        position, true, Cause.OTHER_PARTITION, holds + "with another value than was committed"));
+            } else if (unconfirmed.get(i)) {
+                all.add(new Hazard(
+                        position,
+                        true,
+                        Cause.UNKNOWN_PARTITION,
+                        holds + "without statistics that confirm the committed value"));
+            }
+        }
+        return all;
+    }
+}
