@@ -1,15 +1,16 @@
-# Iceberg shows later columns in versions far back
+# Iceberg showed later columns in versions far back
 
-Open. Listed as known bug 12.
+Fixed. Listed as known bug 12.
 
 **Found by** the test of the Iceberg catalog.
 
-**How it showed.** `VERSION AS OF` more than 100 versions back gives a column that was added later, as null. Its other
-values and its rows are right.
+**How it showed.** `VERSION AS OF` more than 100 versions back gave a column that was added later, as null.
 
 **Cause.** A client takes the schemas from the first, short list of snapshots, and only snapshots from the long one.
 
-**Why it is open.** The short list would need every schema of the last 1,000 versions, so each query would read that
-much history. Not attempted. `table@VERSION` is exact.
+**Fix.** The short list has the schemas of the last 1,000 versions. Columns are only added, so what was read of that
+history is cached, and holds until the table has more columns.
 
-**Test.** `StockSparkTest.aVersionFarBackHasOnlyItsOwnColumns`, expected to fail.
+**Test.** `StockSparkTest.aVersionFarBackHasOnlyItsOwnColumns`.
+
+**Cost.** A coordinator's first load of a table, and its first after an added column, reads 1,000 versions of history.

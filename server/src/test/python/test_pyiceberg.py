@@ -229,7 +229,9 @@ class PyIcebergTest(unittest.TestCase):
             for committed, stored in itertools.permutations(told + untold, 2):
                 with self.subTest(kind, committed=committed, stored=stored):
                     table = Fixture({"part": kind, "id": "long"}, ["part"])
-                    table.add(pa.table({"part": pa.array([committed, stored], arrow_type), "id": [1, 2]}), part=committed)
+                    table.add(
+                        pa.table({"part": pa.array([committed, stored], arrow_type), "id": [1, 2]}), part=committed
+                    )
 
                     self.assertRaisesRegex(BadRequestError, "'part' with another value", table.load().scan().to_arrow)
                     self.assertEqual(len(table.load().scan(selected_fields=("id",)).to_arrow()), 2)
@@ -240,6 +242,17 @@ class PyIcebergTest(unittest.TestCase):
         table.commit(table.folder / "bare.parquet", None, {"part": 1})
 
         self.assertRaisesRegex(BadRequestError, "without statistics", table.load().scan().to_arrow)
+
+    @unittest.expectedFailure  # journal/bugs/iceberg-handle-outlives-a-drop.md
+    def test_a_table_that_was_loaded_before_a_drop_does_not_read_the_next_of_its_name(self) -> None:
+        table = Fixture({"id": "long"}, [])
+        table.add(pa.table({"id": [1]}))
+        loaded = table.load()
+        urllib.request.urlopen(urllib.request.Request(f"{COORDINATOR}/v1/tables/{table.name}", method="DELETE")).close()
+        call("PUT", table.name, {"schema": [{"name": "id", "type": "long"}]})
+        table.add(pa.table({"id": [2]}))
+
+        self.assertRaises(BadRequestError, loaded.scan().to_arrow)
 
     def test_structs_and_columns_in_another_order_are_read_by_name(self) -> None:
         box = {"type": "struct", "fields": [{"name": "w", "type": "long"}]}

@@ -547,7 +547,9 @@ class StockSparkTest {
         for (String location : List.of(before, TableUtil.metadataFileLocation(table))) {
             assertThat(s3Uri.newInstance(location.replace(folder.toString(), "s3://bucket")))
                     .hasFieldOrPropertyWithValue(
-                            "key", "a store/spelled/_ledgerline/iceberg/" + table.uuid() + ".metadata.json");
+                            "key",
+                            "a store/spelled/_ledgerline/iceberg/" + table.uuid() + "-"
+                                    + table.spec().specId() + ".metadata.json");
         }
     }
 
@@ -566,11 +568,22 @@ class StockSparkTest {
     }
 
     @Test
-    void aPartitionWhoseValueIsNaNFailsTheQueriesThatReadIt() throws IOException {
+    void everyTypeReadsTheSameInAPartitionWhoseValueIsNaN() throws IOException {
         append("by_odd", batch(15, 25), "odd");
 
         assertThat(same("SELECT id FROM by_odd WHERE odd = 1")).hasSize(5);
-        assertThatThrownBy(() -> fromSpark("SELECT * FROM by_odd")).hasStackTraceContaining("NaN");
+        assertThat(same("SELECT * FROM by_odd")).hasSize(10);
+    }
+
+    @Test
+    void aTableThatWasLoadedBeforeADropDoesNotReadTheNextOfItsName() throws Exception {
+        append("reborn", parquet("SELECT 1L AS a"));
+        Table loaded = load("reborn");
+        client.table("reborn").drop();
+        append("reborn", parquet("SELECT 2L AS a"));
+
+        assertThatThrownBy(() -> read(IcebergGenerics.read(loaded), "a")).hasStackTraceContaining("spec");
+        assertThat(same("SELECT * FROM reborn")).containsExactly("[2]");
     }
 
     @Test
@@ -625,7 +638,6 @@ class StockSparkTest {
     }
 
     @Test
-    @KnownBug("iceberg-old-versions-show-later-columns")
     void aVersionFarBackHasOnlyItsOwnColumns() throws IOException {
         append("far", parquet("SELECT 1L AS a"));
         TableClient far = client.table("far");

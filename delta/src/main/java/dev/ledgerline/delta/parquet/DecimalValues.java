@@ -11,7 +11,7 @@ import org.apache.parquet.schema.MessageType;
 public final class DecimalValues {
     private DecimalValues() {}
 
-    /** @param chunks all those of the column, in the footer's order */
+    /** Needs all the column's chunks, in the footer's order. */
     public static boolean lieWithinBounds(ParquetInput file, String column, List<StoredChunk> chunks) {
         MessageType wanted =
                 new MessageType(file.schema().getName(), file.schema().getType(column));

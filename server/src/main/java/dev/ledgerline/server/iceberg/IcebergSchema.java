@@ -80,8 +80,8 @@ final class IcebergSchema {
         }
     }
 
-    ObjectNode partitionSpec() {
-        ObjectNode spec = JSON.objectNode().put("spec-id", 0);
+    ObjectNode partitionSpec(int id) {
+        ObjectNode spec = JSON.objectNode().put("spec-id", id);
         ArrayNode fields = spec.putArray("fields");
         for (Field column : table.partitionColumns()) {
             int fieldId = FIRST_PARTITION_ID + fields.size();

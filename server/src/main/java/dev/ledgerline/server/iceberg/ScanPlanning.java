@@ -160,7 +160,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
         TaskFormat format = new TaskFormat(
                 fields,
                 view.definition(),
-                newest.location(),
+                newest,
                 Residual.of(filter, view.definition()),
                 page.reader(),
                 checked,

@@ -18,12 +18,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -42,9 +36,12 @@ final class TableMetadata {
     private final Table table;
     private final TableInfo info;
     private final IcebergSchema schema;
-    private final SortedSet<Integer> schemaIds = new TreeSet<>();
+    private final ColumnCounts columns;
+    private final int specId;
 
-    private TableMetadata(Table table, TableInfo info, boolean forPyIceberg) {
+    private TableMetadata(Table table, TableInfo info, ColumnCounts columns, boolean forPyIceberg) {
+        this.columns = columns;
+        this.specId = specId(info, forPyIceberg);
         this.table = table;
         this.info = info;
         this.schema = new IcebergSchema(info.definition());
@@ -58,7 +55,7 @@ final class TableMetadata {
      * schema of its own, so the schemas come last and are written one at a time.
      */
     static Listing.Source load(Table table, TableInfo info, int snapshots, boolean forPyIceberg, Cache cache) {
-        TableMetadata metadata = new TableMetadata(table, info, forPyIceberg);
+        TableMetadata metadata = new TableMetadata(table, info, ColumnCounts.upTo(table, info, cache), forPyIceberg);
         ObjectNode reply = JsonNodeFactory.instance.objectNode();
         reply.put("metadata-location", locationOf(info));
         reply.putObject("config").put("scan-planning-mode", "server");
@@ -77,7 +74,7 @@ final class TableMetadata {
     static void provideFile(Table table, TableInfo info, Store folder) {
         String name = FOLDER + fileOf(info);
         if (folder.size(name) < 0) {
-            TableMetadata newest = new TableMetadata(table, info, false);
+            TableMetadata newest = new TableMetadata(table, info, ColumnCounts.unaltered(info, info.version()), false);
             ObjectNode metadata = newest.withoutSchemas(1);
             newest.schemas().forEach(metadata.putArray("schemas")::add);
             folder.create(name, ByteBuffer.wrap(Json.toBytes(metadata)));
@@ -93,7 +90,7 @@ final class TableMetadata {
     }
 
     private static String fileOf(TableInfo info) {
-        return uuidOf(info) + ".metadata.json";
+        return uuidOf(info) + "-" + specId(info, false) + ".metadata.json";
     }
 
     private static String uuidOf(TableInfo info) {
@@ -101,8 +98,16 @@ final class TableMetadata {
                 .toString();
     }
 
+    /**
+     * A request for a plan names no table id. But a Java client refuses a file whose spec it lacks, so this id keeps one that
+     * loaded a table from reading the next of that name. PyIceberg would read on without the partition values.
+     */
+    static int specId(TableInfo info, boolean forPyIceberg) {
+        return forPyIceberg ? 0 : uuidOf(info).hashCode() & (Integer.MAX_VALUE >> 1);
+    }
+
     static int unpartitionedSpecId(TableInfo info) {
-        return info.partitionBy().isEmpty() ? 0 : 1;
+        return specId(info, false) + (info.partitionBy().isEmpty() ? 0 : 1);
     }
 
     private ObjectNode withoutSchemas(int mostSnapshots) {
@@ -115,15 +120,15 @@ final class TableMetadata {
                 .put("last-updated-ms", info.time().toEpochMilli())
                 .put("last-column-id", schema.lastColumnId())
                 .put("current-schema-id", schema.id())
-                .put("default-spec-id", 0)
+                .put("default-spec-id", specId)
                 .put("last-partition-id", schema.lastPartitionId())
                 .put("default-sort-order-id", 0)
                 .put("current-snapshot-id", info.version());
-        ArrayNode specs = metadata.putArray("partition-specs").add(schema.partitionSpec());
+        ArrayNode specs = metadata.putArray("partition-specs").add(schema.partitionSpec(specId));
         if (!info.partitionBy().isEmpty()) {
             // Spark does not check a filter that every spec's partitions decide. No file has this spec, but with it
             // Spark checks them all, so a plan that keeps too many files cannot give too many rows.
-            specs.addObject().put("spec-id", unpartitionedSpecId(info)).putArray("fields");
+            specs.addObject().put("spec-id", specId + 1).putArray("fields");
         }
         metadata.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
         metadata.putObject("properties")
@@ -140,35 +145,19 @@ final class TableMetadata {
         return metadata;
     }
 
-    /** Those that the snapshots of {@link #withoutSchemas} name, each made when it is taken. */
+    /** Each is made when it is taken. A client takes only snapshots from the longer list, so these cover that too. */
     private Stream<JsonNode> schemas() {
         return Stream.concat(
-                Stream.of(EmptyDeletes.schema()), schemaIds.stream().map(schema::schema));
+                Stream.of(EmptyDeletes.schema()),
+                columns.allUpTo(info.version()).stream().map(schema::schema));
     }
 
     /** Oldest first. */
     private List<ObjectNode> snapshots(List<CommitInfo> newestFirst) {
         List<ObjectNode> snapshots = new ArrayList<>();
-        NavigableMap<Long, Integer> columns = columnCounts(newestFirst);
-        for (CommitInfo commit : newestFirst) {
-            int schemaId = Objects.requireNonNullElse(columns.floorEntry(commit.version()), columns.firstEntry())
-                    .getValue();
-            schemaIds.add(schemaId);
-            snapshots.add(snapshot(commit, schemaId));
-        }
+        newestFirst.forEach(commit -> snapshots.add(snapshot(commit, columns.at(commit.version()))));
         Collections.reverse(snapshots);
         return snapshots;
-    }
-
-    /** A client takes only snapshots from the longer list, so those cannot bring schemas of their own. */
-    private NavigableMap<Long, Integer> columnCounts(List<CommitInfo> newestFirst) {
-        List<CommitInfo> recent = newestFirst.subList(0, Math.min(newestFirst.size(), RECENT_SNAPSHOTS));
-        boolean mayHaveAltered = recent.stream()
-                .limit(Math.max(0, recent.size() - 1))
-                .anyMatch(commit -> commit.added() == 0 && commit.removed() == 0);
-        return mayHaveAltered
-                ? table.columnCounts(recent.get(recent.size() - 1).version(), info.version())
-                : new TreeMap<>(Map.of(info.version(), schema.id()));
     }
 
     private ObjectNode snapshot(CommitInfo commit, int schemaId) {

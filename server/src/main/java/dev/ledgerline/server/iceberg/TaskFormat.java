@@ -3,6 +3,7 @@ package dev.ledgerline.server.iceberg;
 import static dev.ledgerline.core.action.JsonBuffer.literal;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -26,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * with a comma, and {@link ScanPlanning} drops the first one.
  */
 final class TaskFormat implements PlanFormat {
-    private static final byte[] START = startOf(0);
-    private static final byte[] START_WITHOUT_PARTITION = startOf(1);
     private static final byte[] SIZE = literal(",\"file-size-in-bytes\":");
     private static final byte[] RECORDS = literal(",\"record-count\":");
 
@@ -41,6 +40,8 @@ final class TaskFormat implements PlanFormat {
     private final String header;
     private final long mostPartitionBytes;
     private final List<DataType> partitionTypes;
+    private final byte[] start;
+    private final byte[] startWithoutPartition;
     private final byte[] ownFolder;
     private final byte[] importedFolder;
     private final byte[] end;
@@ -54,7 +55,7 @@ final class TaskFormat implements PlanFormat {
     TaskFormat(
             String fields,
             TableDefinition table,
-            String location,
+            TableInfo newest,
             String residual,
             Reader reader,
             CheckedPage checked,
@@ -65,8 +66,11 @@ final class TaskFormat implements PlanFormat {
         this.header =
                 "{" + fields + (deletes != null ? "\"delete-files\":[" + deletes + "]," : "") + "\"file-scan-tasks\":[";
         this.partitionTypes = table.partitionColumns().stream().map(Field::type).toList();
-        this.ownFolder = folder(location);
-        this.importedFolder = folder(Objects.requireNonNullElse(table.root(), location));
+        int specId = TableMetadata.specId(newest, reader == Reader.PYICEBERG);
+        this.start = startOf(specId);
+        this.startWithoutPartition = startOf(TableMetadata.unpartitionedSpecId(newest));
+        this.ownFolder = folder(newest.location());
+        this.importedFolder = folder(Objects.requireNonNullElse(table.root(), newest.location()));
         // Without a residual the Java client fails, and with "true" its generic reader would return rows unfiltered.
         this.end = literal(",\"residual-filter\":" + residual + "}");
     }
@@ -137,7 +141,7 @@ final class TaskFormat implements PlanFormat {
             // JSON has no number for NaN. Under the spec without fields, a client takes the values from the file.
             boolean fromFile =
                     reader != Reader.PYICEBERG && isNaN(index) && checked.holdsPartitionValues(run, entry.row());
-            out.raw(fromFile ? START_WITHOUT_PARTITION : START).string(fullPath.array(), 0, fullPath.size());
+            out.raw(fromFile ? startWithoutPartition : start).string(fullPath.array(), 0, fullPath.size());
             out.raw(SIZE).number(entry.size());
             out.raw(RECORDS)
                     .number(counts.isPresent(index) ? counts.get(index) : checked.recordCount(run, entry.row()));
