@@ -163,6 +163,7 @@ final class Attempts {
                     || refusal.isThrottlingException()
                     || refusal.isClockSkewException()
                     || Bucket.hasCode(refusal, "RequestTimeout")
+                    || Bucket.hasCode(refusal, "IncompleteBody")
                     || Bucket.hasCode(refusal, "BadDigest")
                     || Bucket.hasCode(refusal, "XAmzContentSHA256Mismatch");
         }

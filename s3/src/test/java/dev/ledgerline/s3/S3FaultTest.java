@@ -125,6 +125,14 @@ class S3FaultTest {
     }
 
     @Test
+    void aWriteWhoseBodyWasCutOnItsWayIsRepeated() {
+        relay.script(error(400, "IncompleteBody"));
+
+        assertThat(store.create("slot", text("mine"))).isTrue();
+        assertThat(bucket.direct.read("slot")).asString(UTF_8).isEqualTo("mine");
+    }
+
+    @Test
     void throttlingIsKnownByItsCodeAsWellAsItsStatus() {
         relay.script(error(400, "ThrottlingException"), error(429, "Unheard"));
 
