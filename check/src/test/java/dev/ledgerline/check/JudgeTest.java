@@ -120,6 +120,37 @@ class JudgeTest {
     }
 
     @Test
+    void aRefusedOpeningExcusesNoOlderVersion() {
+        commit(1, adding(FIRST));
+        call(Question.about(Kind.OPEN_MERGE, "repeated", Question.NONE), 503, "busy", Question.NONE);
+        commit(2, adding(file(2)));
+        call(Question.about(Kind.OPEN_MERGE, "repeated", Question.NONE), 201, "ok", 1);
+        assertThat(broken()).containsExactly(Promise.NEVER_BACKWARDS);
+    }
+
+    @Test
+    void aVersionExpiresWithinTwoSecondsOfItsRetention() {
+        commit(1, adding(FIRST));
+        long replaced = time + 1;
+        commit(2, adding(file(2)));
+        Answer first = new Answer(200, "ok", "", 1, 1, FIRST.digest());
+        long last = replaced + RETENTION + 2_000_000;
+        events.add(new Call("a", last, last + 1, Question.of(Kind.PLAN).at(1), first));
+        assertThat(broken()).isEmpty();
+        events.add(new Call("a", last + 1, last + 2, Question.of(Kind.PLAN).at(1), first));
+        assertThat(broken()).containsExactly(Promise.RETENTION);
+    }
+
+    @Test
+    void aLongOutageIsAHangOnAnyMachine() {
+        commit(1, adding(FIRST));
+        events.add(new Wait(0, 30_000_000, Kind.COMMIT));
+        assertThat(broken()).containsExactly(Promise.OUTAGE);
+        events.add(new Wait(0, 30_000_001, Kind.COMMIT));
+        assertThat(broken()).containsExactlyInAnyOrder(Promise.OUTAGE, Promise.NO_HANG);
+    }
+
+    @Test
     void openingsWithoutAKeyAreNoRepeatsOfEachOther() {
         commit(1, adding(FIRST));
         call(Question.of(Kind.OPEN_MERGE), 0, "no_answer", Question.NONE);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.check.history.Actions;
 import dev.ledgerline.check.history.DataFile;
 import dev.ledgerline.check.history.Event;
+import dev.ledgerline.check.history.Event.Backdated;
 import dev.ledgerline.check.history.Event.Command;
+import dev.ledgerline.check.history.Event.Fault;
 import dev.ledgerline.check.history.Event.Gone;
 import dev.ledgerline.check.history.Event.Logged;
 import dev.ledgerline.check.history.Event.Proposal;
@@ -80,6 +82,7 @@ class RowRulesTest {
 
     @Test
     void aRefusedDeleteThatIsInTheLogIsCaught() {
+        events.add(new Fault(time, time, "kill", "a", false));
         land(RowWork.of(Verb.DELETE, List.of(FIRST)), 5, 2);
         assertThat(broken()).containsExactly(Promise.ROWS_ONCE);
     }
@@ -176,9 +179,38 @@ class RowRulesTest {
     }
 
     @Test
-    void aCommandThatNeverEndsIsAnOutage() {
+    void aCommandThatNeverEndsIsAHang() {
         failBesidePacking(Verb.QUERY, RETENTION, Command.OVERDUE, "");
-        assertThat(broken()).containsExactly(Promise.OUTAGE);
+        assertThat(broken()).containsExactly(Promise.NO_HANG);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void onlyAFaultExcusesADelayOrADoubt(int status) {
+        events.add(new Fault(0, 1, "kill", "a", false));
+        time += 4_000_000;
+        events.add(failure(Verb.MERGE, 10, status, ""));
+        assertThat(broken()).containsExactly(Promise.SOUND);
+        events.add(new Fault(time, time + 1, "kill", "a", false));
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void aMergeConflictsOnlyWithAnotherRewrite() {
+        events.add(failure(Verb.MERGE, 10, 4, ""));
+        land(RowWork.of(Verb.APPEND, List.of(new Row(2, 1))), 0, 2);
+        assertThat(broken()).containsExactly(Promise.SOUND);
+        land(RowWork.of(Verb.DELETE, List.of(FIRST)), 0, 3);
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void anAppendConflictsOnlyIfItsNoteMayHaveBeenVacuumed() {
+        long start = time;
+        failBesidePacking(Verb.APPEND, 10, 4, "");
+        assertThat(broken()).containsExactly(Promise.SOUND);
+        events.add(new Backdated(start + 1, start + 2));
+        assertThat(broken()).isEmpty();
     }
 
     /** The command begins at version 1, just as version 2 removes its file. */

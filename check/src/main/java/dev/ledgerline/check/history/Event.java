@@ -26,6 +26,7 @@ import java.util.List;
     @JsonSubTypes.Type(Event.Command.class),
     @JsonSubTypes.Type(Event.RowVersion.class),
     @JsonSubTypes.Type(Event.Gone.class),
+    @JsonSubTypes.Type(Event.Backdated.class),
     @JsonSubTypes.Type(Event.Write.class),
     @JsonSubTypes.Type(Event.Delivery.class),
     @JsonSubTypes.Type(Event.TableVersion.class)
@@ -96,6 +97,9 @@ public sealed interface Event {
 
     /** When a committed file of real rows was first missed in the store. */
     record Gone(long time, String path) implements Event {}
+
+    /** When the check made a living writer's note look a day old, so that vacuum may claim its files. */
+    record Backdated(long start, long end) implements Event {}
 
     /**
      * A write to the name that is dropped and created again. Its id is its key, its author and its calls' subject.

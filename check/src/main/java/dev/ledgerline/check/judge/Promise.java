@@ -28,6 +28,7 @@ public enum Promise {
     SOUND("No reply is malformed or reports damage or a defect, and verification finds nothing"),
     MEMORY("Peak resident memory stays under --memory"),
     SPILL_CAP("The local directory stays under --spill-cap"),
+    NO_HANG("Every command ends, and no client waits for ten times the 3 s"),
     OUTAGE("A client that moves on from a silent coordinator is served within 3 s");
 
     private final String text;

@@ -12,19 +12,24 @@ import java.util.Map;
 /** The promises about what reads give, and how new it is. */
 record ReadRules(Case run) {
 
-    /** The manual does not say how soon a version expires. It has to once twice the retention has passed. */
-    private static final int LATEST_EXPIRY_IN_RETENTIONS = 2;
+    /** A period is measured to within two seconds, since S3 tells whole seconds. */
+    private static final long CLOCK_SLACK_MICROS = 2_000_000;
 
     void check() {
         Map<String, List<Call>> openings = run.history().callsBySubject(Kind.OPEN_MERGE);
         for (Call call : run.history().all(Call.class)) {
-            // A repeated opening answers with the merge that the first attempt planned.
+            // A repeated opening answers with the merge that the first attempt planned, unless that was refused.
             String key = call.question().subject();
             boolean mayRepeat = call.question().kind() == Kind.OPEN_MERGE
                     && !key.isEmpty()
                     && call.answer().succeeded();
             List<Call> attempts = mayRepeat ? openings.getOrDefault(key, List.of()) : List.of();
-            checkFreshness(call, attempts.stream().mapToLong(Call::start).reduce(call.start(), Math::min));
+            checkFreshness(
+                    call,
+                    attempts.stream()
+                            .filter(attempt -> !attempt.answer().wroteNothing())
+                            .mapToLong(Call::start)
+                            .reduce(call.start(), Math::min));
         }
         run.history()
                 .calls(Kind.PLAN, Kind.READ_SPLIT, Kind.EXPLAIN, Kind.CHANGES, Kind.PAST_CHANGES, Kind.DESCRIBE)
@@ -62,8 +67,7 @@ record ReadRules(Case run) {
             long ageMillis = run.covers(asked + 1) ? (call.end() - run.log().notBefore(asked + 1)) / 1000 : 0;
             run.expect(Promise.RETENTION, mayHaveExpired, "expired after at most", ageMillis, "ms:", call);
         } else if (call.answer().succeeded() && call.question().kind() == Kind.PLAN && asked != Question.NONE) {
-            long longAgo = call.start()
-                    - LATEST_EXPIRY_IN_RETENTIONS * run.history().setup().retentionMicros();
+            long longAgo = call.start() - run.history().setup().retentionMicros() - CLOCK_SLACK_MICROS;
             run.expect(
                     Promise.RETENTION, asked >= run.knowledge().before(longAgo), "served long after it expired:", call);
         }

@@ -1,6 +1,8 @@
 package dev.ledgerline.check.judge;
 
+import dev.ledgerline.check.history.Event.Backdated;
 import dev.ledgerline.check.history.Event.Command;
+import dev.ledgerline.check.history.Event.Fault;
 import dev.ledgerline.check.history.Event.Gone;
 import dev.ledgerline.check.history.Event.RowVersion;
 import dev.ledgerline.check.history.History;
@@ -23,11 +25,21 @@ import java.util.stream.Collectors;
 final class RowRules {
     private static final int EXAMPLES = 5;
 
-    /** The exit statuses for a conflict and for "try again later". */
-    private static final Set<Integer> WROTE_NOTHING = Set.of(4, 5);
+    private static final int FAILED = 1;
+    private static final int NO_SUCH_THING = 3;
+    private static final int CONFLICT = 4;
+    private static final int TRY_LATER = 5;
+    private static final int OUTCOME_UNKNOWN = 6;
+    private static final Set<Integer> WROTE_NOTHING = Set.of(CONFLICT, TRY_LATER);
+
+    /** A fault may be felt for as long as a failover may take. */
+    private static final long AFTERMATH_MICROS = 3_000_000;
 
     /** The exit statuses of a command whose merge was abandoned under it. */
     private static final Set<Integer> MERGE_IS_GONE = Set.of(2, 3);
+
+    private static final Set<Verb> REWRITING = Set.of(Verb.MERGE, Verb.DELETE, Verb.OPTIMIZE);
+    private static final Set<Verb> WITH_NOTES = Set.of(Verb.APPEND, Verb.OPTIMIZE);
 
     private static final Pattern ABANDONED =
             Pattern.compile("[Mm]erge \\S+ was abandoned|no open merge|has ended the merge");
@@ -36,10 +48,6 @@ final class RowRules {
 
     /** As a directory and as S3 say it. */
     private static final Pattern MISSING = Pattern.compile("No such file or directory|it is missing");
-
-    private static final int FAILED = 1;
-    private static final int NO_SUCH_THING = 3;
-    private static final int OUTCOME_UNKNOWN = 6;
 
     private final History history;
     private final Verdict verdict;
@@ -137,10 +145,9 @@ final class RowRules {
         RowWork work = command.work();
         List<Long> landings = landingsByBatch.getOrDefault(work.batch(), List.of());
         verdict.expect(Promise.ROWS_ONCE, landings.size() <= 1, "versions", landings, "came from", command);
+        verdict.expect(Promise.NO_HANG, command.status() != Command.OVERDUE, command);
         if (command.status() != 0) {
-            // A machine that is slow enough can outlast the check's patience.
-            boolean slow = command.status() == Command.OVERDUE && mayHaveOutlivedItsVersion(command);
-            verdict.expect(slow ? Promise.OUTAGE : Promise.SOUND, mayFail(command), command);
+            verdict.expect(Promise.SOUND, command.status() == Command.OVERDUE || mayFail(command), command);
             return;
         }
         verdict.expect(Promise.ROWS_ONCE, command.version() <= log.size(), "the log ends before", command);
@@ -159,7 +166,9 @@ final class RowRules {
 
     private boolean mayFail(Command command) {
         int status = command.status();
-        if (status == Command.KILLED || status == OUTCOME_UNKNOWN || WROTE_NOTHING.contains(status)) {
+        if (status == Command.KILLED
+                || (status == CONFLICT && (metRival(command) || metBackdatedNote(command)))
+                || ((status == TRY_LATER || status == OUTCOME_UNKNOWN) && metFault(command))) {
             return true;
         }
         boolean abandoned = MERGE_IS_GONE.contains(status)
@@ -168,6 +177,30 @@ final class RowRules {
         Verb verb = command.work().verb();
         boolean readsAVersion = verb != Verb.APPEND && verb != Verb.VACUUM;
         return abandoned || (readsAVersion && (metExpiredVersion(command) || metVacuumedFile(command)));
+    }
+
+    /** Whether another command may have removed or rewritten files since the version that this one read. */
+    private boolean metRival(Command command) {
+        long oldestRead = oldestRead(command);
+        return REWRITING.contains(command.work().verb())
+                && log.stream()
+                        .filter(later -> later.version() > oldestRead)
+                        .map(later -> byAuthor.get(later.author()))
+                        .anyMatch(rival -> rival != null
+                                && !rival.equals(command)
+                                && REWRITING.contains(rival.work().verb())
+                                && rival.start() <= command.end());
+    }
+
+    private boolean metBackdatedNote(Command command) {
+        return WITH_NOTES.contains(command.work().verb())
+                && history.all(Backdated.class).stream()
+                        .anyMatch(note -> note.start() <= command.end() && note.end() >= command.start());
+    }
+
+    private boolean metFault(Command command) {
+        return history.all(Fault.class).stream()
+                .anyMatch(fault -> fault.start() <= command.end() && fault.end() + AFTERMATH_MICROS >= command.start());
     }
 
     private boolean metExpiredVersion(Command command) {

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 /** The promises about soundness, resources and outages. */
 record ServiceRules(Case run) {
     private static final long OUTAGE_LIMIT_MICROS = 3_000_000;
+    private static final long HANG_MICROS = 10 * OUTAGE_LIMIT_MICROS;
     private static final Set<String> NEVER_DUE = Set.of("corrupt", "internal", "too_large", "");
     private static final Set<String> CLIENTS_FAULT = Set.of("bad_request", "unauthorized", "forbidden");
 
@@ -63,6 +64,7 @@ record ServiceRules(Case run) {
                     micros,
                     Math::max);
             run.expect(Promise.OUTAGE, micros <= OUTAGE_LIMIT_MICROS, micros / 1000, "ms for", wait, "during", during);
+            run.expect(Promise.NO_HANG, micros <= HANG_MICROS, micros / 1000, "ms for", wait, "during", during);
         }
         longestByFault.forEach((kind, micros) -> run.verdict()
                 .note("Longest wait %6.2f s  %3d x %s"

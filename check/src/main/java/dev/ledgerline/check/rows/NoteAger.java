@@ -1,5 +1,6 @@
 package dev.ledgerline.check.rows;
 
+import dev.ledgerline.check.history.Event.Backdated;
 import dev.ledgerline.check.history.Event.Reached;
 import dev.ledgerline.check.history.Recorder;
 import dev.ledgerline.check.load.Target;
@@ -25,7 +26,9 @@ record NoteAger(LocalCluster cluster, Recorder recorder, Random random) {
         for (String name : Objects.requireNonNullElse(notes.toFile().list(), new String[0])) {
             Matcher note = NOTE.matcher(name);
             // Three writers in four are left alone, or few would ever commit.
+            long start = recorder.now();
             if (note.matches() && note.group(2).hashCode() % 4 == 0 && isFresh(note) && backdate(notes, note)) {
+                recorder.add(new Backdated(start, recorder.now()));
                 vacuum();
             }
         }

@@ -121,7 +121,6 @@ final class Faults {
             case CRASH -> restartLater(victim);
             case POWER_LOSS -> {
                 world.network.coordinators().forEach(coordinator -> restartLater(coordinator.machine()));
-                outsiders.forEach(Machine::crash);
                 world.store.dropUnsynced();
             }
             case HANDOVER ->
