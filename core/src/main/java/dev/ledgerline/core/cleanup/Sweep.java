@@ -1,6 +1,5 @@
 package dev.ledgerline.core.cleanup;
 
-import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
@@ -41,6 +40,7 @@ final class Sweep {
         List<RootName> atOrBelow = table.roots()
                 .newestFirst()
                 .filter(root -> root.slot() <= floorSlot)
+                .dropWhile(table.roots()::isStray)
                 .toList();
         if (atOrBelow.isEmpty() || atOrBelow.get(0).slot() != floorSlot) {
             // A later cleanup has passed this floor.
@@ -65,7 +65,7 @@ final class Sweep {
         Queue<String> slots = new ConcurrentLinkedQueue<>();
         table.storage().resources().cores().forEachBlocking(numbers.size(), i -> {
             String name = Log.nameOf(numbers.get(i));
-            Slot slot = readIfSound(name);
+            Slot slot = readIfSound(numbers.get(i));
             if (slot != null && !slot.isFence()) {
                 List<RunId> runs = slot.entries().stream()
                         .flatMap(entry -> releasedBy(entry).stream())
@@ -77,7 +77,7 @@ final class Sweep {
             }
         });
         deleteObjects(root, released);
-        store.delete(List.copyOf(slots));
+        delete(List.copyOf(slots));
     }
 
     /** Damage, or a late fence in a freed slot, can make a true slot seem void. Its runs then wait for the horizon. */
@@ -90,9 +90,9 @@ final class Sweep {
     }
 
     /** A damaged slot may be a fence, so it stays. */
-    private @Nullable Slot readIfSound(String name) {
+    private @Nullable Slot readIfSound(long number) {
         try {
-            return Envelope.SLOT.read(store, name, Slot.class);
+            return table.log().readStored(number);
         } catch (CorruptException e) {
             return null;
         }
@@ -131,10 +131,18 @@ final class Sweep {
                 garbage.add(name);
             }
             if (garbage.size() == DELETES_AT_ONCE) {
-                store.delete(List.copyOf(garbage));
+                delete(List.copyOf(garbage));
                 garbage.clear();
             }
         }
-        store.delete(garbage);
+        delete(garbage);
+    }
+
+    /** A sweep can take minutes, and the next log in a folder that was removed meanwhile has the same names. */
+    private void delete(List<String> names) {
+        if (!names.isEmpty()) {
+            table.log().origin().requireSame();
+            store.delete(names);
+        }
     }
 }

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.envelope;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.util.HexFormat;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
@@ -41,6 +43,11 @@ public enum Envelope {
 
     private static final int HEADER_BYTES = 6;
 
+    /** The head of a CBOR text of 16 bytes. */
+    private static final byte ORIGIN_HEAD = 0x70;
+
+    private static final int ORIGIN_BYTES = 17;
+
     private final byte tag;
 
     Envelope(char tag) {
@@ -66,11 +73,33 @@ public enum Envelope {
 
     /** Refuses, as {@code bad_request} or {@code too_large}, what cannot be encoded or what no store would read whole. */
     public byte[] seal(Object value) {
+        return seal(value, null);
+    }
+
+    /** @param origin the log that the object belongs to, if known. It follows the body, where earlier releases do not look */
+    public byte[] seal(Object value, @Nullable Long origin) {
         byte[] body = encode(value);
-        requireReadable(HEADER_BYTES + (long) body.length + Integer.BYTES);
-        ByteBuffer sealed = ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES);
+        long size = HEADER_BYTES + (long) body.length + (origin == null ? 0 : ORIGIN_BYTES) + Integer.BYTES;
+        requireReadable(size);
+        ByteBuffer sealed = ByteBuffer.allocate((int) size);
         sealed.putInt(MAGIC).put(tag).put(FORMAT_VERSION).put(body);
+        if (origin != null) {
+            sealed.put(ORIGIN_HEAD).put(HexFormat.of().toHexDigits((long) origin).getBytes(US_ASCII));
+        }
         return sealed.putInt(checksum(sealed.array())).array();
+    }
+
+    /**
+     * The origin in a slot, root or floor that has been opened, or null if it has none. The body is never taken for
+     * one: a map ends in 0xFF, and a number is too short.
+     */
+    public static @Nullable Long originIn(byte[] sealed) {
+        int at = sealed.length - Integer.BYTES - ORIGIN_BYTES;
+        if (at <= HEADER_BYTES || sealed[at] != ORIGIN_HEAD) {
+            return null;
+        }
+        String digits = new String(sealed, at + 1, ORIGIN_BYTES - 1, US_ASCII);
+        return digits.chars().allMatch(HexFormat::isHexDigit) ? HexFormat.fromHexDigitsToLong(digits) : null;
     }
 
     /** The bytes that {@code value} takes in a body. Refuses one that cannot be encoded, or not be decoded again. */
@@ -188,7 +217,12 @@ public enum Envelope {
 
     /** Creates an object if absent. Either way, the object of that name is durable afterwards. */
     public boolean create(Store store, String objectName, Object value) {
-        boolean created = store.create(objectName, ByteBuffer.wrap(seal(value)));
+        return create(store, objectName, value, null);
+    }
+
+    /** The same, for an object that names the {@linkplain #originIn origin} of its log. */
+    public boolean create(Store store, String objectName, Object value, @Nullable Long origin) {
+        boolean created = store.create(objectName, ByteBuffer.wrap(seal(value, origin)));
         if (!created) {
             store.makeDurable(objectName);
         }

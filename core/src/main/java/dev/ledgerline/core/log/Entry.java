@@ -29,6 +29,15 @@ public sealed interface Entry {
         public Fence(long term, String address, boolean marked, boolean wide) {
             this(term, address, marked, wide, Envelope.FORMAT_VERSION);
         }
+
+        static Fence stray(long term) {
+            return new Fence(term, "", false, true, -1);
+        }
+
+        /** Whether it stands for a slot of another log, whose writer took nothing over and deleted no marker. */
+        public boolean isStray() {
+            return format < 0;
+        }
     }
 
     /** The sequencer stopped, and the next one need not wait for it. */

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import java.util.stream.Stream;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.snapshot.Storage;
@@ -31,9 +32,7 @@ public final class Log {
 
     private static final String SLOTS = "log/";
     private static final String MARKERS = "terms/";
-    private static final String FLOORS = "floor/";
     private static final Pattern SLOT_NAME = Pattern.compile(SLOTS + "\\d{12}/\\d{12}");
-    private static final Pattern FLOOR_NAME = Pattern.compile(FLOORS + "\\d{12}");
     private static final int SLOTS_PER_FOLDER = 4096;
     private static final int LISTED_SLOTS = 1000;
 
@@ -41,6 +40,8 @@ public final class Log {
     private final Store store;
     private final @Nullable RecentObjects copies;
     private final Resources resources;
+    private final Origin origin;
+    private final Floors floors;
 
     /** When the oldest read began that no answer from the store has followed. */
     private final AtomicReference<@Nullable Long> unansweredSinceNanos = new AtomicReference<>();
@@ -52,6 +53,8 @@ public final class Log {
         this.store = storage.store();
         this.copies = storage.recent();
         this.resources = storage.resources();
+        this.origin = new Origin(store);
+        this.floors = new Floors(store, origin);
     }
 
     public static String nameOf(long slot) {
@@ -60,9 +63,14 @@ public final class Log {
 
     /** Whether a later slot shows that the one after {@code slot} was written. Others may just have overtaken it. */
     private boolean continuesAfter(long slot) {
-        return list(slot + 1, MAX_IN_FLIGHT + 1).stream()
-                .map(this::read)
-                .anyMatch(later -> later != null && later.lastConfirmed() > slot);
+        return after(slot).anyMatch(later -> later.lastConfirmed() > slot);
+    }
+
+    /** The next stored slots of this log, read as they are taken: more than can be in flight, whatever strays lie among them. */
+    public Stream<Slot> after(long slot) {
+        return list(slot + 1, 2 * MAX_IN_FLIGHT + 1).stream()
+                .flatMap(number -> Stream.ofNullable(read(number)))
+                .filter(later -> !later.isStray());
     }
 
     /** Whether a slot is void, judged by the slots before it, back to {@code first} at most. */
@@ -83,18 +91,14 @@ public final class Log {
 
     /** The numbers of up to {@code limit} existing slots, from {@code first} on. */
     public List<Long> list(long first, int limit) {
-        return listOwn(SLOTS, first <= 0 ? "" : nameOf(first - 1), limit, SLOT_NAME).stream()
-                .map(name -> Long.parseLong(name.substring(name.lastIndexOf('/') + 1)))
-                .toList();
-    }
-
-    /** Passes over what people and tools have left in the folder. */
-    private List<String> listOwn(String folder, String startAfter, int limit, Pattern form) {
-        List<String> own = new ArrayList<>();
-        for (String after = startAfter; ; ) {
+        List<Long> own = new ArrayList<>();
+        for (String after = first <= 0 ? "" : nameOf(first - 1); ; ) {
             int wanted = limit - own.size();
-            List<String> page = store.list(folder, after, wanted);
-            page.stream().filter(form.asMatchPredicate()).forEach(own::add);
+            List<String> page = store.list(SLOTS, after, wanted);
+            // People and tools leave other things in the folder.
+            page.stream()
+                    .filter(SLOT_NAME.asMatchPredicate())
+                    .forEach(name -> own.add(Long.parseLong(name.substring(name.lastIndexOf('/') + 1))));
             if (page.size() < wanted || own.size() == limit) {
                 return own;
             }
@@ -107,14 +111,8 @@ public final class Log {
         return watched(() -> store.size(nameOf(number)) >= 0);
     }
 
-    /** The term of slot 0, a fence that is never deleted, which tells this log from any other. Null if it is lost. */
-    public @Nullable Long origin() {
-        try {
-            Slot first = Envelope.SLOT.read(store, nameOf(0), Slot.class);
-            return first == null ? null : first.term();
-        } catch (CorruptException e) {
-            return null;
-        }
+    public Origin origin() {
+        return origin;
     }
 
     /** Returns null if the slot is absent, which a cache never decides. */
@@ -140,9 +138,10 @@ public final class Log {
     @Nullable
     Slot read(long number, boolean keep) {
         Slot cached = cached(number);
-        if (cached != null) {
-            return cached;
-        }
+        return cached == null ? fetch(number, keep) : cached;
+    }
+
+    private @Nullable Slot fetch(long number, boolean keep) {
         String name = nameOf(number);
         byte[] bytes;
         try {
@@ -160,8 +159,14 @@ public final class Log {
         return remember(decode(number, bytes), bytes);
     }
 
-    static Slot decode(long number, byte[] bytes) {
-        return requireNumber(number, Envelope.SLOT.open(nameOf(number), bytes, Slot.class));
+    Slot decode(long number, byte[] bytes) {
+        Slot slot = requireNumber(number, Envelope.SLOT.open(nameOf(number), bytes, Slot.class));
+        return origin.disowns(bytes) ? slot.asStray() : slot;
+    }
+
+    /** Reads a slot from the store, whatever this process remembers. Returns null if it is absent. */
+    public @Nullable Slot readStored(long number) {
+        return fetch(number, false);
     }
 
     private static Slot requireNumber(long number, Slot slot) {
@@ -223,7 +228,7 @@ public final class Log {
         if (!store.isRemote()) {
             long absent = reader(SlotReader.Use.KEEP, first, first, Long.MAX_VALUE - 1)
                     .forEachWhile(all);
-            // Listing a directory costs too much for every read.
+            // A listing would cost a sequencer too much for every read.
             if (isStored(absent + 1)) {
                 requireNoHole(absent);
             }
@@ -309,7 +314,11 @@ public final class Log {
      * @throws StoreException if the outcome is unknown
      */
     public boolean fill(Slot slot) {
-        return fill(slot, Envelope.SLOT.seal(slot));
+        return fill(slot, seal(slot));
+    }
+
+    public byte[] seal(Slot slot) {
+        return Envelope.SLOT.seal(slot, origin.known());
     }
 
     /** Like {@link #fill(Slot)}, for a slot that has been sealed into {@code bytes}. */
@@ -382,15 +391,12 @@ public final class Log {
 
     /** The first slot that cleanup is sure not to have touched. */
     public long floor() {
-        List<String> newest = watched(() -> listOwn(FLOORS, "", 1, FLOOR_NAME));
-        return newest.isEmpty() ? 0 : Ordinals.parseDescending(newest.get(0).substring(FLOORS.length()));
+        return watched(floors::newest);
     }
 
     /** Must return before anything below {@code slot} is deleted. */
     public void raiseFloor(long slot) {
-        String name = FLOORS + Ordinals.descending(slot);
-        Envelope.FLOOR.create(store, name, slot);
-        store.delete(store.list(FLOORS, name, 1000));
+        floors.raise(slot);
     }
 
     private <T> T watched(Supplier<T> read) {

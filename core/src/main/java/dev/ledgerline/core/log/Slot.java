@@ -37,6 +37,18 @@ public record Slot(
                 .toList();
     }
 
+    /**
+     * What a slot of an earlier log in the same folder means in this one. It took a place from the sequencer, so it
+     * is a fence: of nobody, and one that does not know what it follows.
+     */
+    Slot asStray() {
+        return new Slot(number, term, 0, 0, 0, 1, List.of(Entry.Fence.stray(term)));
+    }
+
+    public boolean isStray() {
+        return entries.stream().anyMatch(entry -> entry instanceof Entry.Fence fence && fence.isStray());
+    }
+
     public boolean isFence() {
         return entries.stream().anyMatch(Entry.Fence.class::isInstance);
     }

@@ -110,7 +110,7 @@ public final class SlotReader implements AutoCloseable {
         Fetched some = fetched.remove(number);
         if (some != null) {
             some.memory.run();
-            return use == Use.KEEP ? log.open(number, some.bytes) : Log.decode(number, some.bytes);
+            return use == Use.KEEP ? log.open(number, some.bytes) : log.decode(number, some.bytes);
         }
         Slot cached = log.cached(number);
         return cached == null && use == Use.PAST ? log.readCopy(number) : cached;

@@ -202,7 +202,7 @@ public final class History {
         storage.fetchSideBySide(2, i -> {
             if (i == 0) {
                 log.requireNoHole(slot + 1);
-            } else if (roots.newestFirst().limit(1).anyMatch(root -> root.slot() > slot)) {
+            } else if (roots.newestFirst().takeWhile(root -> root.slot() > slot).anyMatch(root -> !roots.isStray(root))) {
                 log.require(slot + 1);
             }
         });
@@ -234,7 +234,7 @@ public final class History {
         List<CorruptException> passedOver = new ArrayList<>();
         Optional<TableState> root = candidates
                 .get()
-                .takeWhile(name -> name.slot() >= floor)
+                .takeWhile(name -> name.slot() >= floor || roots.isStray(name))
                 .map(name -> readUsable(name, avoided, passedOver))
                 .flatMap(Optional::stream)
                 .findFirst();
@@ -265,7 +265,7 @@ public final class History {
         } catch (CorruptException e) {
             problem = e;
         }
-        if (passedOver.isEmpty()) {
+        if (passedOver.isEmpty() && !roots.isKnownStray(name)) {
             passedOver.add(problem);
         }
         return Optional.empty();

@@ -1,5 +1,9 @@
 package dev.ledgerline.core.replay;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import dev.ledgerline.core.log.Origin;
+import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.DefinitionSize;
@@ -29,6 +33,10 @@ public final class Roots {
     private final Store store;
     private final @Nullable RecentObjects recent;
     private final Cache cache;
+    private final Origin origin;
+
+    /** Those that were found to belong to an earlier log in the same folder. Listings leave them out. */
+    private final Set<RootName> strays = ConcurrentHashMap.newKeySet();
 
     private record CacheKey(Roots roots, RootName name) {}
 
@@ -53,7 +61,8 @@ public final class Roots {
         }
     }
 
-    public Roots(Storage storage) {
+    public Roots(Storage storage, Log log) {
+        this.origin = log.origin();
         this.recent = storage.recent();
         this.store = storage.store();
         this.cache = storage.resources().cache();
@@ -65,7 +74,7 @@ public final class Roots {
             throw new IllegalArgumentException("a root must have the log's layout");
         }
         TableState root = state.withUpkeep(state.upkeep().checkpointed(state.version(), state.slot()));
-        Envelope.ROOT.create(store, RootName.of(root).objectName(), root);
+        Envelope.ROOT.create(store, RootName.of(root).objectName(), root, origin.known());
         return root;
     }
 
@@ -85,9 +94,28 @@ public final class Roots {
         if (!RootName.of(root).equals(name)) {
             throw new CorruptException(name.objectName(), "it is the root of another version");
         }
+        if (origin.disowns(bytes)) {
+            strays.add(name);
+            throw new CorruptException(name.objectName(), "it belongs to an earlier table whose folder was removed");
+        }
         long definitionBytes = root.identity() == null ? 0 : DefinitionSize.of(root.definition());
         cache.put(new CacheKey(this, name), root, 6L * bytes.length + definitionBytes);
         return root;
+    }
+
+    /** Whether a read has shown that this is no root of this log. */
+    boolean isKnownStray(RootName name) {
+        return strays.contains(name);
+    }
+
+    /** Like {@link #isKnownStray}, after a read. */
+    public boolean isStray(RootName name) {
+        try {
+            read(name);
+            return false;
+        } catch (CorruptException e) {
+            return isKnownStray(name);
+        }
     }
 
     public void makeDurable(RootName name) {
@@ -176,6 +204,7 @@ public final class Roots {
     private Stream<RootName> after(String name, int firstPage) {
         return Listing.of(store, RootName.FOLDER, name, firstPage, PAGE)
                 .map(RootName::parse)
-                .flatMap(Optional::stream);
+                .flatMap(Optional::stream)
+                .filter(root -> !isKnownStray(root));
     }
 }

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.sequence;
 
-import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.runtime.IoClass;
@@ -24,7 +23,10 @@ final class Flight {
         LOST,
         /** The store did not tell, and must be asked again before anything more is drafted. */
         IN_DOUBT,
-        /** A fence is in its place, but the slot may have been there until cleanup freed it. */
+        /**
+         * The term is over, and the slot may or may not be in the log: it may have been there until cleanup freed its
+         * place, or it may have the place of a fence that was lost.
+         */
         OVERTAKEN
     }
 
@@ -39,15 +41,17 @@ final class Flight {
     private boolean answered;
 
     private final Log log;
+    private final Footing footing;
     private final Platform platform;
     private final long term;
     private volatile byte @Nullable [] bytes;
 
-    Flight(Draft draft, long term, long lastConfirmed, Log log, Platform platform) {
+    Flight(Draft draft, long term, long lastConfirmed, Log log, Footing footing, Platform platform) {
         this.draft = draft;
         this.term = term;
         this.slot = draft.isEmpty() ? null : draft.toSlot(term, lastConfirmed);
         this.log = log;
+        this.footing = footing;
         this.platform = platform;
         this.sentNanos = platform.nanoTime();
     }
@@ -73,7 +77,7 @@ final class Flight {
     byte[] bytes() {
         byte[] sealed = bytes;
         if (sealed == null) {
-            sealed = Envelope.SLOT.seal(Objects.requireNonNull(slot));
+            sealed = log.seal(Objects.requireNonNull(slot));
             bytes = sealed;
         }
         return sealed;
@@ -88,9 +92,10 @@ final class Flight {
 
     private Outcome fill(Slot slot) {
         if (log.fill(slot, bytes())) {
-            return Outcome.WON;
+            return footing.holds(slot) ? Outcome.WON : Outcome.OVERTAKEN;
         }
-        return log.floor() > slot.number() ? Outcome.OVERTAKEN : Outcome.LOST;
+        log.origin().check();
+        return log.origin().isGone() || log.floor() > slot.number() ? Outcome.OVERTAKEN : Outcome.LOST;
     }
 
     /**

@@ -40,7 +40,7 @@ public final class Head {
 
     private static final Duration LOOKS_APART = Duration.ofMillis(20);
 
-    /** How often a reading of the log also looks for lost slots beyond the next, and for a removed folder. */
+    /** How often a reading of the log looks in every way for lost slots, and for a removed folder. */
     private static final Duration SURVEY_EVERY = Duration.ofSeconds(1);
 
     private static final int CACHED_AHEAD = 1000;
@@ -165,7 +165,7 @@ public final class Head {
 
     /** Whether the table's folder was removed. This head then refuses everything, and the table must be opened anew. */
     public boolean isAbandoned() {
-        return continuity.isBroken();
+        return log.origin().isGone();
     }
 
     private TableState look(boolean mustSurvey) {
@@ -281,9 +281,11 @@ public final class Head {
     }
 
     private TableState load(TableState blank) {
+        log.origin().learn();
         TableState end = history.newest(blank.upkeep().damaged(), Set.of());
         if (end.slot() >= 0) {
-            continuity.begin();
+            // The log may have begun meanwhile.
+            log.origin().learn();
         }
         return end;
     }
@@ -291,17 +293,19 @@ public final class Head {
     private TableState readOn(TableState known, boolean surveys) {
         // People remove a dropped table's folder to get the space back, and may use the name again at once.
         boolean isDropped = known.identity() != null && !known.exists();
-        if (surveys || isDropped) {
+        boolean checksFirst = surveys || isDropped;
+        if (checksFirst) {
             continuity.check();
         }
-        if (continuity.isBroken() && known.sequencer() != null) {
-            leadership.end(known.sequencer().term());
-        }
-        continuity.requireUnbroken();
+        requireSameLog(known);
         if (isDropped) {
             continuity.requireLastSlot(known);
         }
         TableState followed = follow(known, surveys);
+        if (!checksFirst && !storage.store().isRemote()) {
+            continuity.check();
+            requireSameLog(known);
+        }
         TableState end = followed == null ? history.newest(known.upkeep().damaged(), Set.of()) : followed;
         if (end.slot() < known.slot()) {
             throw CorruptException.missing(Log.nameOf(end.slot() + 1));
@@ -309,18 +313,28 @@ public final class Head {
         return end;
     }
 
+    private void requireSameLog(TableState known) {
+        if (isAbandoned() && known.sequencer() != null) {
+            leadership.end(known.sequencer().term());
+        }
+        log.origin().requireNotGone();
+    }
+
     /** Returns null if cleanup or damage means that the log cannot be followed from {@code known}. */
     private @Nullable TableState follow(TableState known, boolean surveys) {
         try {
             TableState next = new Replay(storage, log, Transitions.trusting(storage), known).toEnd();
+            Sequencer own = leadership.sequencer();
+            boolean isOwnEnd = own != null && known.isSequencedBy(own.term()) && own.hasSentNothingAfter(next);
             if (surveys) {
                 history.requireEnd(next.slot());
+            } else if (!storage.store().isRemote() && !leads(next)) {
+                // A remote store has been listed already.
+                log.requireNoHole(next.slot() + 1);
             }
             // An absent slot may be one that cleanup freed, and a present one a late write into it. Neither can be if
             // the floor, read afterwards, is still behind. A sequencer need not ask: the slot after its last is either
             // unwritten or a fence, and fences are never deleted.
-            Sequencer own = leadership.sequencer();
-            boolean isOwnEnd = own != null && known.isSequencedBy(own.term()) && own.hasSentNothingAfter(next);
             return isOwnEnd || log.floor() <= known.slot() ? next : null;
         } catch (CorruptException e) {
             // What was read ahead may be a slot that the store has taken back since.
@@ -349,7 +363,7 @@ public final class Head {
         while (!isServable(found) && sequencersWord.applyAsLong(found) < found.slot()) {
             List<Long> listed = log.list(found.slot() + 1, 2 * Log.MAX_IN_FLIGHT);
             Slot newest = listed.isEmpty() ? null : log.read(listed.get(listed.size() - 1));
-            if (newest != null && newest.lastConfirmed() >= found.slot()) {
+            if (newest != null && !newest.isStray() && newest.lastConfirmed() >= found.slot()) {
                 // If another term wrote it, the marker is gone.
                 return;
             } else if (!listed.equals(later)) {

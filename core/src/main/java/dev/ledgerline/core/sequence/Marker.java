@@ -30,6 +30,10 @@ final class Marker {
     private final Platform platform;
     private volatile Entry.@Nullable Fence gone;
 
+    private volatile @Nullable Sighting seen;
+
+    private record Sighting(Entry.Fence term, long nanos) {}
+
     // Guarded by this.
     private final List<Proof> waiting = new ArrayList<>();
     private long reads;
@@ -78,6 +82,12 @@ final class Marker {
         return term != null && term.marked() && !term.equals(gone);
     }
 
+    /** Whether the term's marker is known to have existed at some moment of the last {@code period}. */
+    boolean wasSeenWithin(Duration period, Entry.Fence term) {
+        Sighting last = seen;
+        return last != null && last.term.equals(term) && platform.nanoTime() - last.nanos < period.toNanos();
+    }
+
     Proof beginProof(Entry.Fence term) {
         Proof proof;
         synchronized (this) {
@@ -121,7 +131,9 @@ final class Marker {
         boolean exists = false;
         try {
             exists = log.hasMarker(term.term());
-            if (!exists) {
+            if (exists) {
+                seen = new Sighting(term, startNanos);
+            } else {
                 gone = term;
             }
         } catch (LedgerlineException e) {

@@ -39,6 +39,7 @@ public final class Sequencer {
 
     private final Log log;
     private final Head head;
+    private final Footing footing;
     private final Leadership leadership;
     private final Entry.Fence fence;
     private final Transitions transitions;
@@ -58,6 +59,7 @@ public final class Sequencer {
     Sequencer(Storage storage, Log log, Head head, Leadership leadership, Entry.Fence fence, long lastFence) {
         this.log = log;
         this.head = head;
+        this.footing = new Footing(storage, log, head.marker(), fence);
         this.leadership = leadership;
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);
@@ -295,7 +297,7 @@ public final class Sequencer {
                             "The store has not confirmed an earlier write. Nothing was written. Try again.")));
             return null;
         }
-        Flight flight = new Flight(draft, term(), lastConfirmed, log, platform);
+        Flight flight = new Flight(draft, term(), lastConfirmed, log, footing, platform);
         flights.add(flight);
         lastSent = draft.result().slot();
         return flight;
@@ -351,7 +353,7 @@ public final class Sequencer {
                                 flights.remove(),
                                 first.outcome == Flight.Outcome.LOST
                                         ? new NotSequencerException()
-                                        : outcomeUnknown("the coordinator was paused past a cleanup")));
+                                        : outcomeUnknown("another coordinator took over meanwhile")));
                     }
                     end();
                 }

@@ -37,7 +37,7 @@ public record TableLog(
     public static TableLog open(Store root, String name, Resources resources) {
         Storage storage = Storage.of(root, name, resources);
         Log log = new Log(storage);
-        Roots roots = new Roots(storage);
+        Roots roots = new Roots(storage, log);
         History history = new History(storage, log, roots);
         Leadership leadership = new Leadership();
         Head head = new Head(storage, log, history, leadership);

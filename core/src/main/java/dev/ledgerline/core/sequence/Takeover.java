@@ -146,6 +146,10 @@ public final class Takeover {
             head.probe();
             return;
         }
+        if (predecessor != null && predecessor.isStray()) {
+            // The term that it ended still has its marker.
+            log.deleteMarkersBut(predecessor.term());
+        }
         AtomicReference<Entry.@Nullable Fence> own = new AtomicReference<>();
         List<Runnable> markers =
                 List.of(() -> head.marker().revoke(predecessor), () -> own.set(newTerm(predecessor, address)));

@@ -67,9 +67,10 @@ final class ObjectCheck {
     /** Reads the roots from {@code firstSlot} on, and all that the floor's names, which nothing could replace. */
     void roots(TableState head, long firstSlot) {
         roots.newestFirst()
+                .filter(root -> !roots.isStray(root))
                 .takeWhile(root -> root.slot() >= firstSlot)
                 .forEach(root -> check(() -> {
-                    roots.readStored(root);
+                    roots.read(root);
                     objects.incrementAndGet();
                 }));
         RootName floor = Roots.floorOf(head);

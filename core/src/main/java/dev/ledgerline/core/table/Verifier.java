@@ -44,7 +44,7 @@ final class Verifier {
         this.table = table;
         this.storage = table.storage();
         this.log = new Log(storage);
-        this.roots = new Roots(storage);
+        this.roots = new Roots(storage, log);
         this.found = new ObjectCheck(storage, log, roots);
         this.overlay = new SpillOverlay(storage.store(), spill);
         this.scratch = new Storage(overlay, new Runs(overlay, storage.resources()), storage.resources());

@@ -3,7 +3,6 @@ package dev.ledgerline.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -62,7 +61,6 @@ class DropEndsUpkeepTest {
     }
 
     @Test
-    @KnownBug("cleanup-in-a-folder-that-is-being-removed")
     void cleanupDoesNoHarmToTheTableThatFollowsARemovedFolder() {
         node.append(1);
         node.table().drop();

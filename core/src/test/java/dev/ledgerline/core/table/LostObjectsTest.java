@@ -2,9 +2,7 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
@@ -66,51 +64,46 @@ class LostObjectsTest {
         }
     }
 
-    @Test
-    @KnownBug("holes-that-are-seen-late.md")
-    void aFollowerSeesAWideHoleInADirectoryAtOnce() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 19})
+    void aFollowerSeesAWideHoleInADirectoryAtOnce(int lost) {
         try (Cluster cluster = withoutCheckpoints()) {
             Node behind = followerBehind(cluster, false);
-            loseNext(cluster, behind, 2);
+            loseNext(cluster, behind, lost);
 
             assertRefused(ErrorCode.CORRUPT, behind::version);
         }
     }
 
-    @Test
+    @ParameterizedTest(name = "remote: {0}, {1} lost, paused for {2} ms")
+    @CsvSource({"false,1,0", "false,3,1000", "true,1,1000", "true,8,1000", "true,10,1000"})
+    void aDeposedSequencerAcknowledgesNothingInThePlaceOfALostFence(boolean remote, int lost, int millis) {
+        assertNothingIsAcknowledgedInAHole(remote, lost, millis);
+    }
+
+    @ParameterizedTest(name = "remote: {0}, {1} lost")
+    @CsvSource({"false,2", "true,1"})
     @KnownBug("holes-that-are-seen-late.md")
-    void aDeposedSequencerAcknowledgesNothingInThePlaceOfALostFence() {
+    void norIfTheTakeoverAndTheLossTakeLessThanASecond(boolean remote, int lost) {
+        assertNothingIsAcknowledgedInAHole(remote, lost, 0);
+    }
+
+    private static void assertNothingIsAcknowledgedInAHole(boolean remote, int lost, int millis) {
         try (Cluster cluster = withoutCheckpoints()) {
-            Node deposed = cluster.start();
+            Node deposed = remote ? cluster.startRemote("a") : cluster.start();
             deposed.append(1);
             Table table = deposed.table();
             try (ChangeBuilder builder = table.newChange()) {
                 Change change = TableFixture.build(builder, Edit.add("late", 1), true);
                 deposed.pauseAt(Kind.CREATE.of("log/"), () -> {
                     cluster.start().append(3);
-                    loseNext(cluster, deposed, 1);
+                    loseNext(cluster, deposed, lost);
+                    cluster.clock.advance(Duration.ofMillis(millis));
                 });
 
                 assertThatThrownBy(() -> table.commit(change, CommitOptions.NONE))
                         .isInstanceOf(LedgerlineException.class);
             }
-        }
-    }
-
-    @Test
-    @KnownBug("late-slot-in-a-removed-folder")
-    void aPausedSequencerDoesNoHarmToTheTableThatFollowsARemovedFolder() {
-        try (Cluster cluster = withoutCheckpoints()) {
-            Node paused = cluster.start();
-            paused.append(10);
-            paused.pauseAt(Kind.CREATE.of("log/"), () -> {
-                cluster.start().table().drop();
-                cluster.store.objects().delete(cluster.objects(""));
-                cluster.start().ledger.create(TableFixture.NAME, TableFixture.DEFINITION);
-            });
-            Throwable unused = catchThrowable(() -> paused.send(Edit.add("late", 1), CommitOptions.NONE));
-
-            assertThatCode(() -> cluster.start().version()).doesNotThrowAnyException();
         }
     }
 

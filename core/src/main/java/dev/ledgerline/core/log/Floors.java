@@ -1,0 +1,64 @@
+package dev.ledgerline.core.log;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The objects whose names tell how far cleanup has got. Thread-safe. */
+final class Floors {
+    private static final String FOLDER = "floor/";
+    private static final Pattern NAME = Pattern.compile(FOLDER + "\\d{12}");
+
+    private final Store store;
+    private final Origin origin;
+
+    /** The last that was found to be this log's, so that each is read only once. */
+    private volatile String own = "";
+
+    Floors(Store store, Origin origin) {
+        this.store = store;
+        this.origin = origin;
+    }
+
+    long newest() {
+        for (String after = ""; ; ) {
+            List<String> next = store.list(FOLDER, after, 1);
+            if (next.isEmpty()) {
+                return 0;
+            }
+            after = next.get(0);
+            if (NAME.matcher(after).matches() && (after.equals(own) || !isStray(after))) {
+                own = after;
+                return Ordinals.parseDescending(after.substring(FOLDER.length()));
+            }
+        }
+    }
+
+    void raise(long slot) {
+        String name = FOLDER + Ordinals.descending(slot);
+        if (!Envelope.FLOOR.create(store, name, slot, origin.known()) && isStray(name)) {
+            throw LedgerlineException.busy(name + " was left by an earlier table, so cleanup waits for its next floor.");
+        }
+        own = name;
+        List<String> lower = store.list(FOLDER, name, 1000);
+        origin.requireSame();
+        store.delete(lower);
+    }
+
+    /** One that cannot be read still counts, since its name says all. */
+    private boolean isStray(String name) {
+        try {
+            byte[] bytes = store.read(name);
+            if (bytes == null) {
+                return false;
+            }
+            Envelope.FLOOR.open(name, bytes, Long.class);
+            return origin.disowns(bytes);
+        } catch (CorruptException e) {
+            return false;
+        }
+    }
+}

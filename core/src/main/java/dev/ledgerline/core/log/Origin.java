@@ -1,0 +1,93 @@
+package dev.ledgerline.core.log;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells one log from the others that have had its folder, by the term of slot 0, a fence that is never deleted. Slots,
+ * roots and floors name it, since a write that was held up can land after its folder was removed. Thread-safe.
+ */
+public final class Origin {
+    private final Store store;
+    private final AtomicReference<@Nullable Long> known = new AtomicReference<>();
+    private volatile boolean isGone;
+
+    Origin(Store store) {
+        this.store = store;
+    }
+
+    /** For what is written. It asks nothing of the store, which might name the next log by now. */
+    public @Nullable Long known() {
+        return known.get();
+    }
+
+    /** Must come before the log is first read. Does nothing once it has found slot 0. */
+    public void learn() {
+        if (known.get() == null) {
+            known.compareAndSet(null, read());
+        }
+    }
+
+    /** Reads slot 0 again, to see whether another log has begun. Returns false if it is lost. */
+    public boolean check() {
+        Long own = known.get();
+        Long found = read();
+        if (own != null && found != null && !own.equals(found)) {
+            abandon();
+        }
+        return found != null;
+    }
+
+    public void abandon() {
+        isGone = true;
+    }
+
+    /** Whether the table's folder was removed, so that nothing which this process knows of it holds. That never ends. */
+    public boolean isGone() {
+        return isGone;
+    }
+
+    public void requireNotGone() {
+        if (isGone) {
+            throw LedgerlineException.busy("The table's folder was removed. Nothing was written. Ask for it again.");
+        }
+    }
+
+    /** Asks the store, and refuses if another log has begun. */
+    public void requireSame() {
+        check();
+        requireNotGone();
+    }
+
+    /**
+     * Whether an object that has been opened is a stray one of an earlier log.
+     *
+     * @throws LedgerlineException {@code busy} if it is this log that has been replaced
+     */
+    public boolean disowns(byte[] sealed) {
+        Long named = Envelope.originIn(sealed);
+        if (named == null) {
+            return false;
+        }
+        learn();
+        Long own = known.get();
+        if (own == null || own.equals(named)) {
+            return false;
+        }
+        requireSame();
+        return true;
+    }
+
+    private @Nullable Long read() {
+        try {
+            Slot first = Envelope.SLOT.read(store, Log.nameOf(0), Slot.class);
+            return first == null ? null : first.term();
+        } catch (CorruptException e) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package dev.ledgerline.core.sequence;
+
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.CorruptException;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Tells whether a slot that a sequencer has created is part of the log. A create also succeeds where the store has
+ * lost the fence that should have stopped it, or the whole folder has been removed. Thread-safe.
+ */
+final class Footing {
+    /** For so long after it last saw no successor, a sequencer spares itself the costlier ways of looking for one. */
+    private static final Duration TRUSTED = Duration.ofSeconds(1);
+
+    private final Log log;
+    private final Marker marker;
+    private final Entry.Fence term;
+    private final Platform platform;
+    private final boolean isRemote;
+    private volatile long lookedNanos;
+
+    Footing(Storage storage, Log log, Marker marker, Entry.Fence term) {
+        this.log = log;
+        this.marker = marker;
+        this.term = term;
+        this.platform = storage.platform();
+        this.isRemote = storage.store().isRemote();
+        this.lookedNanos = platform.nanoTime();
+    }
+
+    /** False if that is in doubt. */
+    boolean holds(Slot slot) {
+        long startNanos = platform.nanoTime();
+        boolean isLate = startNanos - lookedNanos >= TRUSTED.toNanos() && !marker.wasSeenWithin(TRUSTED, term);
+        if (isRemote && !isLate) {
+            return true;
+        } else if (!isInOwnFolder(slot)) {
+            return false;
+        } else if (!isLate && !log.isStored(slot.number() + 1)) {
+            return true;
+        }
+        try {
+            Optional<Slot> successor = log.after(slot.number())
+                    .filter(later -> later.term() != term.term())
+                    .findFirst();
+            if (successor.isEmpty()) {
+                lookedNanos = startNanos;
+            }
+            return successor.isEmpty() || buildsOn(slot, successor.get());
+        } catch (CorruptException e) {
+            return false;
+        }
+    }
+
+    private boolean isInOwnFolder(Slot slot) {
+        return (log.origin().check() || log.isStored(slot.lastConfirmed()))
+                && !log.origin().isGone();
+    }
+
+    /** Whether the first later slot of another term shows that its writer had read this one. */
+    private boolean buildsOn(Slot slot, Slot successor) {
+        if (!successor.isFence() || successor.lastConfirmed() < slot.number()) {
+            return false;
+        } else if (successor.lastConfirmed() == slot.number()) {
+            return successor.versionBefore() == slot.version();
+        }
+        Slot next = log.read(slot.number() + 1);
+        return next != null && next.term() == term.term();
+    }
+}
