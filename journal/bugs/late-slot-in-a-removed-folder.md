@@ -1,17 +1,28 @@
-# A paused sequencer's slot can land in the log of the next table, if the folder was removed
+# A paused sequencer's slot could land in the log of the next table, if the folder was removed
 
-Open. Not listed before. Breaks B3 and F2.
+Fixed. Not listed before. Breaks B3 and F2.
 
 **Found by** the independent test of the fixes to the log.
 
 **How it showed.** The sequencer was paused amid a slot. The table was dropped, its folder removed by hand, and the name
-created again. When the sequencer resumed, the new table became `corrupt`. A follower that had missed the drop also served
-the old table for up to a second.
+created again. When the sequencer resumed, the new table became `corrupt`, and the late commit was acknowledged. A follower that had
+missed the drop also served the old table for up to a second.
 
-**Cause.** Fences keep a deposed sequencer out, and they went with the folder. Its slot lands far behind the new log's end,
-where it looks like proof of a hole. Followers compare the log's first slot only once a second.
+**Cause.** Fences keep a deposed sequencer out, and they went with the folder. Its slot landed far behind the new log's end,
+where it looked like proof of a hole. Followers compared the log's first slot only once a second.
 
-**Test.** `LostObjectsTest.aPausedSequencerDoesNoHarmToTheTableThatFollowsARemovedFolder`, expected to fail.
+**Fix.** Slots, roots and floors name the term of their log's slot 0. One of another log is passed over, and such a slot counts as a fence
+once the log reaches it. The writer [looks behind its slot](holes-that-are-seen-late.md) and answers `outcome_unknown`. In a directory, every
+probe reads slot 0.
 
-**What is left.** A slot does not say which log it belongs to, so a stray one cannot be told from one behind a lost fence. The
-term of slot 0 in every slot would tell, which changes the stored format. That was not built.
+**Test.** `RemovedFolderTest`.
+
+**Cost.** 17 bytes in each such object. They follow the CBOR body, where release 0.2.0 does not look, so the format stays 2 and a rollback
+works. One more read for each new floor, and in a directory for each probe. A stray slot costs one takeover, after which takeovers in a
+directory write eight fences too. Stray roots are never deleted.
+
+**Tried and failed.** Deleting a stray slot: a second, late delete would take the true one. Putting the log's mark into the terms: after a
+rollback, the old release's commits would have passed for strays.
+
+**What is left.** A stray object that lands before the name is created again looks like the rest of a lost log. The create then gets
+`corrupt` until the folder is removed once more. On S3, a follower that probed just before the drop can serve the old table for the rest of that second.

@@ -22,5 +22,4 @@ newest root.
 takeover makes about four more requests, and a first load two.
 
 **What is left** Slots that are lost from the very end, with no later slot or root that records them, cannot be told from slots
-never written. In a directory, two or more adjacent slots that are lost within a second of being written can give an old version
-for the rest of that second, but never a fence.
+never written.

@@ -74,6 +74,25 @@ class DoubtTest extends Fakes {
     }
 
     @Test
+    void aKeyedWriteIsDatedByTheCoordinatorsClockOnceThatIsKnown() throws IOException {
+        long startMillis = System.currentTimeMillis();
+        long aheadMillis = startMillis + Duration.ofDays(3).toMillis();
+        String refusal = problem(ErrorCode.OUTCOME_UNKNOWN)
+                .replaceFirst("\r\n", "\r\nLedgerline-Time-Ms: " + aheadMillis + "\r\n");
+        FakeCoordinator fake = answering(refusal, version(1));
+
+        assertThat(table(fake).commit(Actions.streamed(sink -> sink.remove("a")))).isOne();
+
+        long tookMillis = System.currentTimeMillis() - startMillis;
+        List<Long> sent = fake.received.stream()
+                .map(request -> Long.valueOf(request.headers().get("ledgerline-sent-ms")))
+                .toList();
+        assertThat(sent).hasSize(2);
+        assertThat(sent.get(0)).isBetween(startMillis - 1000, startMillis + tookMillis + 1000);
+        assertThat(sent.get(1)).isBetween(aheadMillis - 1000, aheadMillis + tookMillis + 1000);
+    }
+
+    @Test
     void aSourceThatFailsAfterALostReplyLeavesTheOutcomeUnknown() throws IOException {
         FakeCoordinator fake = answering(null, version(1));
         AtomicInteger attempts = new AtomicInteger();

@@ -116,6 +116,19 @@ class BadRequestsTest {
     }
 
     @Test
+    void aCopyThatWaitedWholeForLongerThanKeysAreKeptWritesNothing() {
+        long nowMillis = System.currentTimeMillis();
+        for (long sentMillis : List.of(0L, nowMillis - 86_401_000, nowMillis + 100_000_000, 999_999_999_999_999L)) {
+            Reply refusal = served.send(COMMIT, adds(0, 1), "Idempotency-Key: k", "Ledgerline-Sent-Ms: " + sentMillis);
+
+            refusal.problem(503, "outcome_unknown");
+            assertThat(Long.parseLong(refusal.headers().get("ledgerline-time-ms"))).isGreaterThanOrEqualTo(nowMillis);
+        }
+        served.send(COMMIT, adds(0, 1), "Idempotency-Key: k", "Ledgerline-Sent-Ms: today")
+                .problem(400, "bad_request");
+    }
+
+    @Test
     void workPastTheSpillCapIsRefused() {
         assertThat(served.send(COMMIT, adds(0, 600_000)).problem(507, "spill_cap_exceeded"))
                 .contains("--spill-cap");

@@ -1,5 +1,6 @@
 package dev.ledgerline.client.transport;
 
+import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.api.Sequencing;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,6 +41,7 @@ final class Attempt {
             }
             Response reply = new Response(this, connection.exchange(message()));
             endpoint.heard(Sequencing.parse(reply.header(Sequencing.HEADER)));
+            TimeHeaders.parse(reply.header(TimeHeaders.TIME)).ifPresent(endpoint::heardTime);
             waiting = false;
             return reply;
         } catch (IOException e) {
@@ -53,7 +55,7 @@ final class Attempt {
     }
 
     private ClassicHttpRequest message() {
-        ClassicHttpRequest message = endpoint.head(request);
+        ClassicHttpRequest message = endpoint.head(request, race == null ? startedNanos : race.first().startedNanos);
         Request.Body body = request.body();
         if (body == null) {
             mayHaveArrived = true;

@@ -1,5 +1,6 @@
 package dev.ledgerline.client.transport;
 
+import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import java.io.IOException;
@@ -81,7 +82,7 @@ final class Call<T> {
     /** Lets the coordinator refuse a repeat that is older than keys are kept, as after a long pause of this process. */
     private Request aged() {
         return request.with(
-                "Ledgerline-Age-Ms", Long.toString(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+                TimeHeaders.AGE, Long.toString(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
     }
 
     private T read(Race race, Response reply) throws IOException {

@@ -1,5 +1,7 @@
 package dev.ledgerline.client.transport;
 
+import java.util.concurrent.TimeUnit;
+import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.api.Sequencing;
 import java.io.IOException;
 import java.net.URI;
@@ -32,6 +34,9 @@ final class Endpoint {
     private volatile Standing standing = Standing.TRUSTED;
     private volatile boolean closed;
 
+    /** The coordinator's time when {@link #clock} showed 0. Until it has answered, it is taken to be this machine's. */
+    private volatile long epochMillis;
+
     Endpoint(URI address, TransportSettings settings, LongSupplier clock) {
         this.address = address;
         this.settings = settings;
@@ -39,6 +44,7 @@ final class Endpoint {
         lastHeardNanos = clock.getAsLong();
         lastUsedNanos = lastHeardNanos - LATELY_NANOS;
         busyUntilNanos = lastHeardNanos;
+        heardTime(System.currentTimeMillis());
     }
 
     String url() {
@@ -55,7 +61,8 @@ final class Endpoint {
         connection.connect(address, settings.tls());
     }
 
-    ClassicHttpRequest head(Request request) {
+    /** @param sentNanos when the request, or the one that it is a hedge of, was begun */
+    ClassicHttpRequest head(Request request, long sentNanos) {
         BasicClassicHttpRequest head = new BasicClassicHttpRequest(request.method(), (String) null);
         head.setPath(address.getRawPath() + request.target());
         head.addHeader("Host", address.getRawAuthority());
@@ -63,6 +70,10 @@ final class Endpoint {
             head.addHeader("Authorization", "Bearer " + settings.token());
         }
         request.headers().forEach(head::addHeader);
+        if (request.headers().containsKey(Transport.IDEMPOTENCY_KEY)) {
+            // If this is far off, the write is refused, and the refusal tells the time for its repeat.
+            head.addHeader(TimeHeaders.SENT, Math.max(0, epochMillis + TimeUnit.NANOSECONDS.toMillis(sentNanos)));
+        }
         if (request.bodyBytes() < 0) {
             head.addHeader("Transfer-Encoding", "chunked");
         } else if (!request.method().equals("GET")) {
@@ -112,6 +123,10 @@ final class Endpoint {
     void heard(Sequencing load) {
         sequencing = load;
         lastHeardNanos = clock.getAsLong();
+    }
+
+    void heardTime(long millis) {
+        epochMillis = millis - TimeUnit.NANOSECONDS.toMillis(clock.getAsLong());
     }
 
     void refusedAsBusy(Duration believedFor) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
@@ -36,14 +37,19 @@ final class Footing {
     /** False if that is in doubt. */
     boolean holds(Slot slot) {
         long startNanos = platform.nanoTime();
-        boolean isLate = startNanos - lookedNanos >= TRUSTED.toNanos() && !marker.wasSeenWithin(TRUSTED, term);
-        if (isRemote && !isLate) {
-            return true;
-        } else if (!isInOwnFolder(slot)) {
-            return false;
-        } else if (!isLate && !log.isStored(slot.number() + 1)) {
+        if (startNanos - lookedNanos >= TRUSTED.toNanos() && !marker.wasSeenWithin(TRUSTED, term)) {
+            return isInOwnFolder(slot) && fitsWhatFollows(slot, startNanos);
+        }
+        try {
+            return isRemote
+                    || (isInOwnFolder(slot) && (!log.isStored(slot.number() + 1) || fitsWhatFollows(slot, startNanos)));
+        } catch (StoreException e) {
+            // The slot is durable, and no successor was in sight a moment ago.
             return true;
         }
+    }
+
+    private boolean fitsWhatFollows(Slot slot, long startNanos) {
         try {
             Optional<Slot> successor = log.after(slot.number())
                     .filter(later -> later.term() != term.term())

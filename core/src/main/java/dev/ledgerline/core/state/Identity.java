@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     of one of these would meet the next
  */
 public record Identity(String id, long createdSlot, TableDefinition definition, boolean dropped, List<Key> keys) {
-    private static final int KEPT_KEYS = 256;
+    public static final int KEPT_KEYS = 256;
 
     /** The hash of an idempotency key, and the table that its write created or dropped. */
     public record Key(String hash, String tableId) {}

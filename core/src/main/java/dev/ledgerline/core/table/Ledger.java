@@ -94,6 +94,12 @@ public final class Ledger implements AutoCloseable {
 
     /** A repeat with the same key and definition gives the table that the first made, even if that has been dropped. */
     public Table create(String name, TableDefinition definition, @Nullable String key) {
+        return create(name, definition, key, Duration.ZERO);
+    }
+
+    /** @param age the time since the first copy with this key was sent */
+    public Table create(String name, TableDefinition definition, @Nullable String key, Duration age) {
+        Long sentNanos = key == null ? null : resources.platform().nanoTime() - age.toNanos();
         definition.requireSeparateStorage();
         OpenTable table = tables.use(requireName(name));
         Platform platform = resources.platform();
@@ -105,7 +111,7 @@ public final class Ledger implements AutoCloseable {
             throw Leader.exists(name, state);
         } else if (id == null) {
             String fresh = new UUID(platform.randomLong(), platform.randomLong()).toString();
-            id = table.router().ask(new Request.Create(hash, fresh, definition)).tableId();
+            id = table.router().begin(new Request.Create(hash, fresh, definition), RequestAge.checkForName(table.log(), sentNanos)).finish().tableId();
         }
         return new Table(table, id);
     }

@@ -1,5 +1,9 @@
 package dev.ledgerline.core.table;
 
+import org.jspecify.annotations.Nullable;
+import dev.ledgerline.core.state.Identity;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.Log;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.sequence.TableLog;
@@ -22,15 +26,49 @@ final class RequestAge {
             if (sentNanos == null || !state.exists()) {
                 return;
             }
-            Duration age = Duration.ofNanos(table.storage().platform().nanoTime() - sentNanos);
+            Duration age = ageOf(table, sentNanos);
             Duration kept = state.definition().keyRetention();
             if (age.compareTo(kept) > 0 && age.compareTo(ALWAYS_YOUNG) > 0) {
-                throw new LedgerlineException(
-                        ErrorCode.OUTCOME_UNKNOWN,
-                        "This write was first sent " + age.toSeconds() + " s ago, and keys are kept for " + kept
-                                + ", so an earlier copy may have landed unrecognised. This one wrote nothing."
-                                + " Look at the table before you send it again.");
+                throw tooOld(age, "keys are kept for " + kept);
             }
         };
+    }
+
+    /** The same for a create or drop, whose keys are kept by their number. */
+    static Runnable checkForName(TableLog table, @Nullable Long sentNanos) {
+        return () -> {
+            TableState state = table.head().peek();
+            Identity identity = state.identity();
+            if (sentNanos == null || identity == null || identity.keys().size() < Identity.KEPT_KEYS) {
+                return;
+            }
+            Duration age = ageOf(table, sentNanos);
+            if (age.compareTo(ALWAYS_YOUNG) > 0
+                    && keysKeptSinceMillis(table, state) >= table.clock().earliestMillis() - age.toMillis()) {
+                throw tooOld(age, "only the keys of a name's last " + Identity.KEPT_KEYS + " creates and drops are kept");
+            }
+        };
+    }
+
+    /**
+     * Each create and drop has a slot of its own, so all from this one on are known. It is dated no earlier than the
+     * create before it, unless it is a fence, which may be some slots behind.
+     */
+    private static long keysKeptSinceMillis(TableLog table, TableState state) {
+        long number = state.createdSlot() - Identity.KEPT_KEYS + 2 * Log.MAX_IN_FLIGHT;
+        Slot slot = table.log().read(Math.max(number, state.upkeep().cleanup().floorSlot()));
+        return slot == null || slot.isStray() ? state.timeMillis() : slot.timeMillis();
+    }
+
+    private static Duration ageOf(TableLog table, long sentNanos) {
+        return Duration.ofNanos(table.storage().platform().nanoTime() - sentNanos);
+    }
+
+    private static LedgerlineException tooOld(Duration age, String limit) {
+        return new LedgerlineException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "This write was first sent " + age.toSeconds() + " s ago, and " + limit
+                        + ", so an earlier copy may have landed unrecognised. This one wrote nothing."
+                        + " Look at the table before you send it again.");
     }
 }

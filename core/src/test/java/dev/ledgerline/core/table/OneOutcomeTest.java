@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.state.Identity;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -177,6 +178,26 @@ class OneOutcomeTest {
         assertThat(sequencer.files(At.newest())).doesNotContainKey("a");
     }
 
+    @Test
+    void aCreateOrDropWhoseKeyMayHaveBeenPushedOutIsRefused() {
+        Ledger ledger = sequencer.ledger;
+        ledger.create("often", Cluster.DEFINITION, "create").drop("drop");
+        for (int i = 0; i < Identity.KEPT_KEYS / 2; i++) {
+            cluster.clock.advance(Duration.ofSeconds(1));
+            ledger.create("often", Cluster.DEFINITION).drop();
+        }
+        Duration held = Duration.ofSeconds(Identity.KEPT_KEYS / 2);
+        Duration failover = Duration.ofSeconds(30);
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> ledger.create("often", Cluster.DEFINITION, "create", held));
+        ledger.create("often", Cluster.DEFINITION, "another", failover);
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> ledger.table("often").forRequestOfAge(held).drop("drop"));
+        assertThat(ledger.tables()).contains("often");
+        ledger.table("often").forRequestOfAge(failover).drop("another");
+        assertThat(ledger.tables()).doesNotContain("often");
+    }
+
+    /** As from a plain HTTP client that does not say when it sent the write. */
     @Test
     @KnownBug("copy-older-than-its-key")
     void aCopyThatWasHeldUpBeforeAnyCoordinatorSawItIsNotAppliedTwice() {

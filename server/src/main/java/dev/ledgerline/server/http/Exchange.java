@@ -1,5 +1,6 @@
 package dev.ledgerline.server.http;
 
+import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -258,6 +259,7 @@ public final class Exchange implements Caller {
     private void setStatus(int status) {
         response.setStatus(status);
         setHeader(ServerTiming.HEADER, trace.timing().toHeader());
+        setHeader(TimeHeaders.TIME, System.currentTimeMillis());
         if (!failed) {
             beforeSuccess.run();
         }

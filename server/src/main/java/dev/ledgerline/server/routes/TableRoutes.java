@@ -1,5 +1,6 @@
 package dev.ledgerline.server.routes;
 
+import java.time.Duration;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
@@ -39,8 +40,9 @@ record TableRoutes(Tables tables, Admission lanes) {
 
     private void create(Exchange exchange) {
         exchange.runWithJson(lanes.commits(), TableDefinition.class, definition -> {
-            Tables.identified(
-                    exchange, tables.ledger().create(exchange.table(), definition, CommitRoutes.keyOf(exchange)));
+            String key = CommitRoutes.keyOf(exchange);
+            Duration age = key == null ? Duration.ZERO : Tables.ageOf(exchange);
+            Tables.identified(exchange, tables.ledger().create(exchange.table(), definition, key, age));
             Tables.sendVersion(exchange, 201, 0);
         });
     }

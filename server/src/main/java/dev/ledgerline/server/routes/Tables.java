@@ -1,5 +1,6 @@
 package dev.ledgerline.server.routes;
 
+import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Allowance;
@@ -9,15 +10,14 @@ import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Exchange;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What every route under /v1/tables/{table} does alike. */
 public record Tables(Ledger ledger, Resources resources) {
     private static final String ID = "Ledgerline-Table-Id";
-    private static final String AGE = "Ledgerline-Age-Ms";
-    private static final Pattern MILLISECONDS = Pattern.compile("[0-9]{1,12}");
+
+    /** Keeps ages within what nanoseconds can count. */
+    private static final Duration OLDEST = Duration.ofDays(200 * 365);
 
     /** Opens the request's table, which may block. A request that names an id never reaches another table. */
     Table open(Exchange exchange) {
@@ -39,12 +39,21 @@ public record Tables(Ledger ledger, Resources resources) {
     }
 
     /** The time since the first copy was sent, as far as the client tells and this process has seen. */
-    private static Duration ageOf(Exchange exchange) {
-        String millis = Objects.requireNonNullElse(exchange.header(AGE), "0");
-        if (!MILLISECONDS.matcher(millis).matches()) {
-            throw LedgerlineException.badRequest(AGE + " must be a whole number of milliseconds.");
-        }
-        return exchange.body().age().plusMillis(Long.parseLong(millis));
+    static Duration ageOf(Exchange exchange) {
+        long nowMillis = System.currentTimeMillis();
+        // A date in the future is as doubtful as one in the past.
+        long statedMillis = Math.abs(nowMillis - millisIn(exchange, TimeHeaders.SENT, nowMillis));
+        long millis = Math.max(exchange.body().age().toMillis(), statedMillis) + millisIn(exchange, TimeHeaders.AGE, 0);
+        return Duration.ofMillis(Math.min(millis, OLDEST.toMillis()));
+    }
+
+    private static long millisIn(Exchange exchange, String header, long ifAbsent) {
+        String value = exchange.header(header);
+        return value == null
+                ? ifAbsent
+                : TimeHeaders.parse(value)
+                        .orElseThrow(() ->
+                                LedgerlineException.badRequest(header + " must be a whole number of milliseconds."));
     }
 
     /** Lets clients tell a table that was dropped and created again from one whose versions went backwards. */
