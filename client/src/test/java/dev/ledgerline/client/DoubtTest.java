@@ -81,7 +81,8 @@ class DoubtTest extends Fakes {
                 .replaceFirst("\r\n", "\r\nLedgerline-Time-Ms: " + aheadMillis + "\r\n");
         FakeCoordinator fake = answering(refusal, version(1));
 
-        assertThat(table(fake).commit(Actions.streamed(sink -> sink.remove("a")))).isOne();
+        assertThat(table(fake).commit(Actions.streamed(sink -> sink.remove("a"))))
+                .isOne();
 
         long tookMillis = System.currentTimeMillis() - startMillis;
         List<Long> sent = fake.received.stream()

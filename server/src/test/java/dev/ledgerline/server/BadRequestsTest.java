@@ -122,7 +122,8 @@ class BadRequestsTest {
             Reply refusal = served.send(COMMIT, adds(0, 1), "Idempotency-Key: k", "Ledgerline-Sent-Ms: " + sentMillis);
 
             refusal.problem(503, "outcome_unknown");
-            assertThat(Long.parseLong(refusal.headers().get("ledgerline-time-ms"))).isGreaterThanOrEqualTo(nowMillis);
+            assertThat(Long.parseLong(refusal.headers().get("ledgerline-time-ms")))
+                    .isGreaterThanOrEqualTo(nowMillis);
         }
         served.send(COMMIT, adds(0, 1), "Idempotency-Key: k", "Ledgerline-Sent-Ms: today")
                 .problem(400, "bad_request");

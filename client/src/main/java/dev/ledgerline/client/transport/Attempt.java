@@ -1,7 +1,7 @@
 package dev.ledgerline.client.transport;
 
-import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.api.Sequencing;
+import dev.ledgerline.api.TimeHeaders;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -1,8 +1,8 @@
 package dev.ledgerline.client.transport;
 
-import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TimeHeaders;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.time.Duration;

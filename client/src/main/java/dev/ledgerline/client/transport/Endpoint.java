@@ -1,8 +1,7 @@
 package dev.ledgerline.client.transport;
 
-import java.util.concurrent.TimeUnit;
-import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.api.Sequencing;
+import dev.ledgerline.api.TimeHeaders;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
@@ -61,7 +61,7 @@ final class Endpoint {
         connection.connect(address, settings.tls());
     }
 
-    /** @param sentNanos when the request, or the one that it is a hedge of, was begun */
+    /** Dates a keyed request by {@code sentNanos}, when it was begun, or the one that it is a hedge of. */
     ClassicHttpRequest head(Request request, long sentNanos) {
         BasicClassicHttpRequest head = new BasicClassicHttpRequest(request.method(), (String) null);
         head.setPath(address.getRawPath() + request.target());

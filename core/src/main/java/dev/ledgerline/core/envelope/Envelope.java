@@ -1,7 +1,7 @@
 package dev.ledgerline.core.envelope;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.util.HexFormat;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
@@ -11,6 +11,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -76,7 +77,7 @@ public enum Envelope {
         return seal(value, null);
     }
 
-    /** @param origin the log that the object belongs to, if known. It follows the body, where earlier releases do not look */
+    /** The same with the origin of its log, if known. That follows the body, where earlier releases do not look. */
     public byte[] seal(Object value, @Nullable Long origin) {
         byte[] body = encode(value);
         long size = HEADER_BYTES + (long) body.length + (origin == null ? 0 : ORIGIN_BYTES) + Integer.BYTES;
@@ -84,7 +85,8 @@ public enum Envelope {
         ByteBuffer sealed = ByteBuffer.allocate((int) size);
         sealed.putInt(MAGIC).put(tag).put(FORMAT_VERSION).put(body);
         if (origin != null) {
-            sealed.put(ORIGIN_HEAD).put(HexFormat.of().toHexDigits((long) origin).getBytes(US_ASCII));
+            sealed.put(ORIGIN_HEAD)
+                    .put(HexFormat.of().toHexDigits((long) origin).getBytes(US_ASCII));
         }
         return sealed.putInt(checksum(sealed.array())).array();
     }

@@ -40,7 +40,8 @@ final class Floors {
     void raise(long slot) {
         String name = FOLDER + Ordinals.descending(slot);
         if (!Envelope.FLOOR.create(store, name, slot, origin.known()) && isStray(name)) {
-            throw LedgerlineException.busy(name + " was left by an earlier table, so cleanup waits for its next floor.");
+            throw LedgerlineException.busy(
+                    name + " was left by an earlier table, so cleanup waits for its next floor.");
         }
         own = name;
         List<String> lower = store.list(FOLDER, name, 1000);

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.log;
 
-import java.util.stream.Stream;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.snapshot.Storage;
@@ -23,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and creates one table's slots, and keeps the floor below which they may be gone. Thread-safe. */

@@ -202,7 +202,9 @@ public final class History {
         storage.fetchSideBySide(2, i -> {
             if (i == 0) {
                 log.requireNoHole(slot + 1);
-            } else if (roots.newestFirst().takeWhile(root -> root.slot() > slot).anyMatch(root -> !roots.isStray(root))) {
+            } else if (roots.newestFirst()
+                    .takeWhile(root -> root.slot() > slot)
+                    .anyMatch(root -> !roots.isStray(root))) {
                 log.require(slot + 1);
             }
         });

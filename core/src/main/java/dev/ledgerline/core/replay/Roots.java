@@ -1,12 +1,10 @@
 package dev.ledgerline.core.replay;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import dev.ledgerline.core.log.Origin;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.DefinitionSize;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Origin;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
@@ -19,6 +17,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package dev.ledgerline.core.sequence;
 
-import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.Optional;
 

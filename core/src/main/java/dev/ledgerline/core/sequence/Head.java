@@ -3,6 +3,7 @@ package dev.ledgerline.core.sequence;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Origin;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.replay.Replay;
@@ -281,12 +282,20 @@ public final class Head {
     }
 
     private TableState load(TableState blank) {
-        log.origin().learn();
+        Origin origin = log.origin();
+        if (origin.known() != null) {
+            // An earlier attempt may have met another log.
+            origin.requireSame();
+        }
+        origin.learn();
         TableState end = history.newest(blank.upkeep().damaged(), Set.of());
         if (end.slot() >= 0) {
             // The log may have begun meanwhile.
-            log.origin().learn();
+            origin.learn();
+        } else if (origin.known() != null) {
+            origin.abandon();
         }
+        origin.requireNotGone();
         return end;
     }
 

@@ -97,7 +97,7 @@ public final class Ledger implements AutoCloseable {
         return create(name, definition, key, Duration.ZERO);
     }
 
-    /** @param age the time since the first copy with this key was sent */
+    /** The same for a request whose first copy with this key was sent {@code age} ago. */
     public Table create(String name, TableDefinition definition, @Nullable String key, Duration age) {
         Long sentNanos = key == null ? null : resources.platform().nanoTime() - age.toNanos();
         definition.requireSeparateStorage();
@@ -111,7 +111,10 @@ public final class Ledger implements AutoCloseable {
             throw Leader.exists(name, state);
         } else if (id == null) {
             String fresh = new UUID(platform.randomLong(), platform.randomLong()).toString();
-            id = table.router().begin(new Request.Create(hash, fresh, definition), RequestAge.checkForName(table.log(), sentNanos)).finish().tableId();
+            id = table.router()
+                    .begin(new Request.Create(hash, fresh, definition), RequestAge.checkForName(table.log(), sentNanos))
+                    .finish()
+                    .tableId();
         }
         return new Table(table, id);
     }

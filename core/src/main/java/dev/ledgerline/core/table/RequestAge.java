@@ -1,15 +1,15 @@
 package dev.ledgerline.core.table;
 
-import org.jspecify.annotations.Nullable;
-import dev.ledgerline.core.state.Identity;
-import dev.ledgerline.core.log.Slot;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.state.Identity;
 import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a keyed write out once it is so old that the key of another copy of it may have been forgotten. */
 final class RequestAge {
@@ -45,7 +45,8 @@ final class RequestAge {
             Duration age = ageOf(table, sentNanos);
             if (age.compareTo(ALWAYS_YOUNG) > 0
                     && keysKeptSinceMillis(table, state) >= table.clock().earliestMillis() - age.toMillis()) {
-                throw tooOld(age, "only the keys of a name's last " + Identity.KEPT_KEYS + " creates and drops are kept");
+                throw tooOld(
+                        age, "only the keys of a name's last " + Identity.KEPT_KEYS + " creates and drops are kept");
             }
         };
     }

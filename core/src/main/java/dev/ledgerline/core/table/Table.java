@@ -215,7 +215,9 @@ public final class Table {
             pin.check(id);
             new Holds(table).keep(state);
             dropped = Objects.requireNonNull(
-                    router.begin(new Request.Drop(hash, id, version), RequestAge.checkForName(table, pin.sentNanos())).finish().tableId());
+                    router.begin(new Request.Drop(hash, id, version), RequestAge.checkForName(table, pin.sentNanos()))
+                            .finish()
+                            .tableId());
         }
         if (!pin.allows(dropped)) {
             throw LedgerlineException.badRequest(

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.table;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;

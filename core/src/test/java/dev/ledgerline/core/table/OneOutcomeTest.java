@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.state.Identity;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +21,7 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.state.Identity;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.util.List;
@@ -191,7 +191,9 @@ class OneOutcomeTest {
 
         assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> ledger.create("often", Cluster.DEFINITION, "create", held));
         ledger.create("often", Cluster.DEFINITION, "another", failover);
-        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> ledger.table("often").forRequestOfAge(held).drop("drop"));
+        assertRefused(
+                ErrorCode.OUTCOME_UNKNOWN,
+                () -> ledger.table("often").forRequestOfAge(held).drop("drop"));
         assertThat(ledger.tables()).contains("often");
         ledger.table("often").forRequestOfAge(failover).drop("another");
         assertThat(ledger.tables()).doesNotContain("often");

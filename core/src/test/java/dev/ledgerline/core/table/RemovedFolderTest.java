@@ -15,7 +15,6 @@ import dev.ledgerline.core.table.Cluster.Node;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -85,6 +84,21 @@ class RemovedFolderTest {
         cluster.startRemote("b").append(1);
 
         paused.assertCurrent();
+    }
+
+    @Test
+    void aCoordinatorThatCouldNotReadTheOldLogWritesNothingInItsName() {
+        fill(cluster.start(), 2);
+        cluster.store.objects().delete(cluster.objects("log/").subList(1, 2));
+        Node node = cluster.startRemote("a");
+        assertRefused(ErrorCode.CORRUPT, node::version);
+        cluster.store.objects().delete(cluster.objects(""));
+
+        assertRefused(ErrorCode.BUSY, () -> node.ledger.create(TableFixture.NAME, Cluster.DEFINITION));
+        node.ledger.create(TableFixture.NAME, Cluster.DEFINITION);
+        node.append(2);
+
+        cluster.assertDurable();
     }
 
     @Test

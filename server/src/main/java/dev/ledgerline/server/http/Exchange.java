@@ -1,10 +1,10 @@
 package dev.ledgerline.server.http;
 
-import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.ServerTiming;
+import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.server.admission.Admission;

@@ -1,6 +1,5 @@
 package dev.ledgerline.server.routes;
 
-import java.time.Duration;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
@@ -11,6 +10,7 @@ import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 

@@ -1,8 +1,8 @@
 package dev.ledgerline.server.routes;
 
-import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.table.Ledger;
