@@ -43,6 +43,9 @@ public record TableInfo(
         int runs,
         Map<String, Long> epochs) {
 
+    /** A create whose idempotency key begins with this makes a table whose id does too. */
+    public static final String AWAITS_ROWS = "awaits-rows-";
+
     public TableInfo(
             long version,
             Instant time,
@@ -74,6 +77,11 @@ public record TableInfo(
                 sequencer,
                 runs,
                 epochs);
+    }
+
+    /** Whether the table was created to be filled, and has had no commit yet. Its creator may have died. */
+    public boolean awaitsRows() {
+        return version == 0 && id.startsWith(AWAITS_ROWS);
     }
 
     public TableDefinition definition() {

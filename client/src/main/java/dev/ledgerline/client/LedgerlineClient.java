@@ -3,6 +3,7 @@ package dev.ledgerline.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.transport.Request;
 import dev.ledgerline.client.transport.Transport;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -66,7 +68,14 @@ public final class LedgerlineClient implements AutoCloseable {
     /** Creates a table, or fails with {@code conflict} if it exists. */
     public TableClient create(String name, TableDefinition definition) {
         TableClient table = table(name);
-        table.create(definition);
+        table.create(definition, null);
+        return table;
+    }
+
+    /** The same for a table that {@linkplain TableInfo#awaitsRows shows as unfinished} until its first commit. */
+    public TableClient createToFill(String name, TableDefinition definition) {
+        TableClient table = table(name);
+        table.create(definition, TableInfo.AWAITS_ROWS + UUID.randomUUID());
         return table;
     }
 

@@ -70,8 +70,8 @@ public final class TableClient {
         return name;
     }
 
-    void create(TableDefinition definition) {
-        routes.version(TableRoutes.keyed(routes.write("PUT", ""), null).json(definition));
+    void create(TableDefinition definition, @Nullable String key) {
+        routes.version(TableRoutes.keyed(routes.write("PUT", ""), key).json(definition));
     }
 
     public TableInfo describe() {

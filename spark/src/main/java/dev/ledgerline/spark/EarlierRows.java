@@ -4,7 +4,6 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.LedgerlineException;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,21 +58,27 @@ final class EarlierRows {
      * rows may be the only copy of theirs, so nothing stops them.
      */
     Effect appending() {
-        long read = Stream.concat(
-                        RunningStatement.read(table).stream().map(Read::oldest),
-                        looks.stream()
-                                .map(TableMemory.Held::look)
-                                .filter(look -> look.way() == Source.Way.RDD)
-                                .map(Look::version))
-                .reduce(Long.MAX_VALUE, Math::min);
-        if (read == Long.MAX_VALUE || memory.lastOwnRemoval() > read) {
+        long read = RunningStatement.read(table).map(Read::oldest).orElse(Long.MAX_VALUE);
+        if (memory.lastOwnRemoval() > read) {
+            return Effect.append();
+        }
+        Predicate<CommitInfo> counts = commit -> !memory.isOwn(commit.version()) && !Changes.isAppend(commit);
+        for (TableMemory.Held held : looks) {
+            Look look = held.look();
+            if (look.way() == Source.Way.RDD && memory.lastOwnRemoval() <= look.version()) {
+                if (Changes.since(look.version(), table, counts).mayTouch(look.where())) {
+                    throw refusal(look);
+                }
+                read = Math.min(read, table.version());
+            }
+        }
+        if (read == Long.MAX_VALUE) {
             return Effect.append();
         }
         long own = Math.max(read, memory.lastOwn());
-        Changes others = Changes.since(
-                read, table.at(own), commit -> !memory.isOwn(commit.version()) && !Changes.isAppend(commit));
-        // The coordinator then finds the conflict, and words it.
-        return Effect.appendAfterReading(others.isEmpty() ? own : read);
+        // If others have come between, the coordinator finds the conflict and words it.
+        return Effect.appendAfterReading(
+                Changes.since(read, table.at(own), counts).isEmpty() ? own : read);
     }
 
     private LedgerlineException refusal(Look look) {

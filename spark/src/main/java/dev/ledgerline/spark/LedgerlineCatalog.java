@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.TableClient;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -87,9 +88,14 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
                 LedgerlineTable.Purpose.TIME_TRAVEL);
     }
 
+    /** A table that awaits the rows of its CREATE TABLE AS does not exist yet. */
     private LedgerlineTable load(Identifier table, LedgerlineTable.Purpose purpose) throws NoSuchTableException {
         try {
-            return load(table, At.newest(), purpose);
+            var info = client(table).describe();
+            if (info.awaitsRows()) {
+                throw new NoSuchTableException(table);
+            }
+            return new LedgerlineTable(cluster, table.name(), info, purpose);
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.NOT_FOUND) {
                 throw new NoSuchTableException(table);
@@ -113,13 +119,13 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     @Override
     public Table createTable(Identifier table, TableInfo info)
             throws TableAlreadyExistsException, NoSuchNamespaceException {
-        return create(table, info);
+        return create(table, info, false);
     }
 
     @Override
     public StagedTable stageCreate(Identifier table, TableInfo info)
             throws TableAlreadyExistsException, NoSuchNamespaceException {
-        return new Staged.Creation(create(table, info));
+        return new Staged.Creation(create(table, info, true));
     }
 
     /** A catalog that stages nothing has its table dropped by Spark, before the new rows are even read. */
@@ -137,19 +143,43 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         }
     }
 
-    private LedgerlineTable create(Identifier table, TableInfo info)
+    /**
+     * Takes the place of a table that awaits its rows. Two statements that would fill the same one share it, and the
+     * first to commit wins.
+     */
+    private LedgerlineTable create(Identifier table, TableInfo info, boolean toFill)
             throws TableAlreadyExistsException, NoSuchNamespaceException {
         requireNone(table.namespace());
         Schemas.requireUnpadded(info.schema());
+        TableDefinition definition = Definitions.of(info);
+        while (true) {
+            boolean isNew = createIfAbsent(table.name(), definition, toFill);
+            var found = client(table).describe();
+            // Another statement may have taken even a new table's place by now.
+            boolean isSame = found.definition().equals(definition);
+            if (toFill ? isSame && (isNew || found.awaitsRows()) : isNew) {
+                return new LedgerlineTable(cluster, table.name(), found, LedgerlineTable.Purpose.WRITE);
+            } else if (isNew || !found.awaitsRows()) {
+                throw new TableAlreadyExistsException(table);
+            }
+            Staged.dropIfUnused(client(table).withId(found.id()));
+        }
+    }
+
+    private boolean createIfAbsent(String table, TableDefinition definition, boolean toFill) {
         try {
-            cluster.client().create(table.name(), Definitions.of(info));
+            if (toFill) {
+                cluster.client().createToFill(table, definition);
+            } else {
+                cluster.client().create(table, definition);
+            }
+            return true;
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.CONFLICT) {
-                throw new TableAlreadyExistsException(table);
+                return false;
             }
             throw e;
         }
-        return load(table, At.newest(), LedgerlineTable.Purpose.WRITE);
     }
 
     @Override

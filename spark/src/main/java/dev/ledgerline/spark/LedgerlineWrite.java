@@ -50,7 +50,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
     /** Refuses here, since Spark's own refusal gives no reason. */
     @Override
     public boolean canOverwrite(Predicate[] predicates) {
-        if (!table.canDeleteWhere(predicates)) {
+        if (!table.canDeleteWhere(new PlainPredicates(table.layout()).of(predicates))) {
             throw LedgerlineException.badRequest(
                     "An overwrite's condition may only compare partition columns with values."
                             + " Use DELETE or MERGE for any other.");
@@ -60,7 +60,8 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
 
     @Override
     public WriteBuilder overwrite(Predicate[] predicates) {
-        return new LedgerlineWrite(table, info, () -> table.overwriting(predicates), true);
+        return new LedgerlineWrite(
+                table, info, () -> table.overwriting(new PlainPredicates(table.layout()).of(predicates)), true);
     }
 
     @Override

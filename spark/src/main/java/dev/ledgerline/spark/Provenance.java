@@ -23,6 +23,7 @@ import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.scheduler.SparkListenerJobStart;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.execution.ExternalRDD;
@@ -33,6 +34,7 @@ import org.apache.spark.sql.execution.SQLExecutionRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.storage.RDDInfo;
@@ -226,10 +228,7 @@ final class Provenance extends SparkListener {
                 note(end.qe().executedPlan().execute().id(), sourcesOf(end.qe()));
                 passDown(lastJob == null ? List.of() : lastJob);
             }
-            if (end.executionFailure().isEmpty()
-                    && end.executionName()
-                            .exists(name -> HAND_OVER_ROWS.matcher(name).matches())
-                    && !Scans.onlyPrints(end.qe())) {
+            if (end.executionFailure().isEmpty() && handsOverRows(end)) {
                 for (Source source : sourcesOf(end.qe())) {
                     if (source instanceof TableRef table) {
                         memoryOf(table).add(Scans.look(end.qe(), table));
@@ -237,6 +236,14 @@ final class Provenance extends SparkListener {
                 }
             }
         }
+    }
+
+    /** PySpark's {@code toLocalIterator} has no name. */
+    private static boolean handsOverRows(SparkListenerSQLExecutionEnd end) {
+        return end.executionName().forall(name -> HAND_OVER_ROWS.matcher(name).matches())
+                && !(end.qe() instanceof IncrementalExecution)
+                && !end.qe().analyzed().exists(Command.class::isInstance)
+                && !Scans.onlyPrints(end.qe());
     }
 
     /** Notes the sources of the RDDs whose lineage a job may cut: those that it stores, and its last. */

@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.client.TableClient;
 import java.util.Set;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.StagedTable;
@@ -35,7 +36,18 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
         return table.capabilities();
     }
 
-    /** A table that has just been created, since tasks need its folder and its id. */
+    /** Spares the table if anything has been committed to it, which may be another writer's rows. */
+    static void dropIfUnused(TableClient table) {
+        try {
+            table.dropAt(0);
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.CONFLICT && e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+        }
+    }
+
+    /** A table that has been created, since tasks need its folder and its id. Spark sees it from its first commit. */
     static final class Creation extends Staged {
         Creation(LedgerlineTable table) {
             super(table);
@@ -46,19 +58,19 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
             return new LedgerlineWrite(table, info, Effect::filling);
         }
 
+        /** Without rows there is no commit, so an ordinary empty table takes its place. */
         @Override
-        public void commitStagedChanges() {}
+        public void commitStagedChanges() {
+            TableRef ref = table.ref();
+            if (ref.client().describe().awaitsRows()) {
+                ref.client().dropAt(0);
+                ref.cluster().client().create(ref.name(), table.definition());
+            }
+        }
 
-        /** Spares the table if anything has been committed to it, which may be another writer's rows. */
         @Override
         public void abortStagedChanges() {
-            try {
-                table.ref().client().dropAt(0);
-            } catch (LedgerlineException e) {
-                if (e.code() != ErrorCode.CONFLICT) {
-                    throw e;
-                }
-            }
+            dropIfUnused(table.ref().client());
         }
     }
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
+import java.nio.file.Files;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.connector.catalog.Column;
@@ -46,10 +46,38 @@ class NewTableTest extends OnSpark {
         }
     }
 
+    private static String ten() throws Exception {
+        return Files.writeString(FOLDER.resolve("ten.csv"), "id\n10\n").toString();
+    }
+
+    @Test
+    void aTableWithoutItsRowsGivesWayToAnyOther() throws Exception {
+        stage("unfinished");
+        assertThat(spark.catalog().tableExists("ledger.unfinished")).isFalse();
+        sql("CREATE TABLE ledger.unfinished AS SELECT 'a' name");
+        assertThat(rows("SELECT * FROM ledger.unfinished")).containsExactly("{\"name\":\"a\"}");
+
+        Staged late = stage("declared");
+        sql("CREATE TABLE ledger.declared (id INT)");
+        assertThatThrownBy(() -> writeOne(late)).hasMessageContaining("dropped");
+        late.abortStagedChanges();
+        assertThat(number("SELECT count(*) FROM ledger.declared")).isZero();
+    }
+
+    @Test
+    void aQueryWithoutRowsStillMakesItsTable() {
+        sql("CREATE TABLE ledger.rowless AS SELECT 1 id WHERE false", "CREATE OR REPLACE TABLE ledger.bare (id INT)");
+
+        sql("CREATE TABLE IF NOT EXISTS ledger.rowless AS SELECT 1 id");
+
+        assertThat(number("SELECT count(*) FROM ledger.rowless")).isZero();
+        assertThat(number("SELECT count(*) FROM ledger.bare")).isZero();
+    }
+
     @Test
     void itsRowsJoinAnAppendButNotAReplacement() throws Exception {
         Staged appendedTo = stage("appended_to");
-        sql("INSERT INTO ledger.appended_to VALUES (10)");
+        product.output("append", "appended_to", ten());
         writeOne(appendedTo);
         assertThat(number("SELECT sum(id) FROM ledger.appended_to")).isEqualTo(11);
 
@@ -65,7 +93,7 @@ class NewTableTest extends OnSpark {
     @Test
     void itIsDroppedAfterAFailureOnlyIfTheLogHasNoCommitForIt() throws Exception {
         Staged failed = stage("spared");
-        sql("INSERT INTO ledger.spared VALUES (10)");
+        product.output("append", "spared", ten());
 
         // The drop itself holds the condition, so no commit can come between a look and the drop.
         assertThatThrownBy(() -> client.table("spared").dropAt(0)).hasMessageContaining("is at version 1");
@@ -77,7 +105,6 @@ class NewTableTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-new-table-is-visible-before-its-rows")
     void aRerunFillsATableWhoseDriverWasKilled() throws Exception {
         stage("abandoned");
 

@@ -1,8 +1,10 @@
 package dev.ledgerline.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.TableInfo;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +138,53 @@ class ReplaceTest extends OnSpark {
         sql("INSERT OVERWRITE ledger.cached SELECT DISTINCT * FROM ledger.cached", "CLEAR CACHE");
 
         assertThat(ids("cached")).containsExactly(1, 2, 3, 4);
+    }
+
+    @Test
+    void anOverwriteTakesABooleanPartition() {
+        sql(
+                "CREATE TABLE ledger.flagged (id INT, b BOOLEAN, part STRING) PARTITIONED BY (b, part)",
+                "INSERT INTO ledger.flagged VALUES (1, true, 'a'), (2, false, 'a'), (3, null, 'a'), (4, false, 'b')");
+
+        sql(
+                "INSERT OVERWRITE ledger.flagged PARTITION (b = true) VALUES (5, 'a')",
+                "INSERT OVERWRITE ledger.flagged PARTITION (b = false, part = 'a') VALUES (6)");
+
+        assertThat(ids("flagged")).containsExactly(3, 4, 5, 6);
+    }
+
+    @Test
+    void anOverwriteTakesAColumnInAnyLetterCase() {
+        create("cased");
+
+        sql("INSERT INTO ledger.cased REPLACE WHERE PART = 'a' OR NOT (Part IN ('a', 'c')) SELECT 9, 'a'");
+
+        assertThat(ids("cased")).containsExactly(3, 9);
+    }
+
+    @Test
+    @KnownBug("spark-overwrite-of-a-binary-partition")
+    void anOverwriteTakesABinaryPartition() {
+        sql(
+                "CREATE TABLE ledger.bytes (id INT, c BINARY) PARTITIONED BY (c)",
+                "INSERT INTO ledger.bytes VALUES (1, X'41'), (2, X'42')");
+
+        assertThatCode(() -> sql("INSERT INTO ledger.bytes REPLACE WHERE c = X'41' VALUES (9, X'41')"))
+                .doesNotThrowAnyException();
+
+        assertThat(ids("bytes")).containsExactly(2, 9);
+    }
+
+    @Test
+    @KnownBug("spark-aggregate-correlated-by-an-inequality")
+    void aDeleteTakesAnAggregateThatIsCorrelatedByAnInequality() {
+        create("unequal");
+
+        assertThatCode(() -> sql("DELETE FROM ledger.unequal t"
+                        + " WHERE id > (SELECT max(id) FROM ledger.unequal o WHERE o.part < t.part)"))
+                .doesNotThrowAnyException();
+
+        assertThat(ids("unequal")).containsExactly(1, 1);
     }
 
     @Test

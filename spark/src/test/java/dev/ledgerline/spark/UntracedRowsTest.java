@@ -13,9 +13,11 @@ import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.execution.SQLExecution;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import scala.Option;
 
 /** Rows that Spark cannot trace undo no write that came after the read which they may rest on. */
 class UntracedRowsTest extends OnSpark {
@@ -98,6 +100,19 @@ class UntracedRowsTest extends OnSpark {
         assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
     }
 
+    /** As with PySpark's toLocalIterator. */
+    @Test
+    void aReadThatSparkGivesNoNameIsRemembered() throws Exception {
+        String table = newTable();
+        var query = spark.table(table).queryExecution();
+        SQLExecution.withNewExecutionId(
+                query, Option.empty(), () -> query.toRdd().count());
+
+        appendOutside(table, 4, "d");
+
+        assertConflict(() -> overwrite(table, newRow(table)));
+    }
+
     @Test
     void aGlanceAtTheTableDoesNotPassForReadingItAgain() throws Exception {
         String table = newTable();
@@ -124,6 +139,19 @@ class UntracedRowsTest extends OnSpark {
         overwrite(table, row);
 
         assertThat(ids(table)).containsExactly(9);
+    }
+
+    @Test
+    void anAppendFromABroadcastConflictsWithAnothersMergeUntilARefresh() throws Exception {
+        String table = newTable();
+        Dataset<Row> rows = Trip.BROADCAST.of(spark.table(table).filter("id = 1"));
+        mergeOutside(table, 1, "z");
+
+        assertConflict(() -> rows.write().insertInto(table));
+        sql("REFRESH TABLE " + table);
+        rows.write().insertInto(table);
+
+        assertThat(ids(table)).containsExactly(1, 1, 3, 7, 7);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cluster.Leader;
 import dev.ledgerline.core.cluster.Peers;
@@ -110,7 +111,8 @@ public final class Ledger implements AutoCloseable {
         if (id == null && state.exists()) {
             throw Leader.exists(name, state);
         } else if (id == null) {
-            String fresh = new UUID(platform.randomLong(), platform.randomLong()).toString();
+            String mark = key != null && key.startsWith(TableInfo.AWAITS_ROWS) ? TableInfo.AWAITS_ROWS : "";
+            String fresh = mark + new UUID(platform.randomLong(), platform.randomLong());
             id = table.router()
                     .begin(new Request.Create(hash, fresh, definition), RequestAge.checkForName(table.log(), sentNanos))
                     .finish()
