@@ -132,8 +132,7 @@ public final class MergeTracker {
     }
 
     public long commit(RunId id) {
-        TableState known = table.head().peek();
-        TableState state = known.merge(id).isPresent() ? known : table.current();
+        TableState state = stateFor(id);
         Optional<Entry.MergeOpened> open = state.merge(id);
         return open.isPresent() ? watch(open.get()).commit() : requireCommitted(state, id);
     }
@@ -151,7 +150,7 @@ public final class MergeTracker {
     /** Returns whether there is such a task. */
     public boolean renew(RunId id, int task) {
         Optional<Entry.MergeOpened> open =
-                table.head().peek().merge(id).filter(merge -> task >= 0 && task < merge.tasks());
+                stateFor(id).merge(id).filter(merge -> task >= 0 && task < merge.tasks());
         open.ifPresent(merge -> watch(merge).renew(task));
         return open.isPresent();
     }
@@ -183,6 +182,12 @@ public final class MergeTracker {
         return watches.values().stream()
                 .mapToLong(watch -> watch.keptBytes() + (long) TASK_BYTES * watch.merge.tasks())
                 .sum();
+    }
+
+    /** Others can see a merge whose slot this process has yet to hear of, so only the newest state may deny it. */
+    private TableState stateFor(RunId id) {
+        TableState known = table.head().peek();
+        return known.merge(id).isPresent() ? known : table.current();
     }
 
     private long requireCommitted(TableState state, RunId id) {

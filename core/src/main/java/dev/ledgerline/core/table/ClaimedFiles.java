@@ -8,6 +8,11 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.vacuum.ListedDates;
+import dev.ledgerline.core.run.KeyMerge;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.vacuum.LinkedFolders;
+import java.util.LinkedHashMap;
+import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -26,6 +31,8 @@ final class ClaimedFiles {
         /** An imported file lies under the root, and must not be reported as deleted. */
         ELSEWHERE
     }
+
+    private static final int PATHS_AT_ONCE = 8000;
 
     private final Storage storage;
     private final Store dataFiles;
@@ -52,7 +59,27 @@ final class ClaimedFiles {
                 : Long.MAX_VALUE;
     }
 
-    Map<String, Finding> among(List<String> paths) {
+    /** Some paths in order, with their rows. One that lies behind a symbolic link has no finding. */
+    record Batch(Map<String, Integer> rows, Map<String, Finding> findings) {
+        Map<String, Integer> rowsOf(Finding finding) {
+            Map<String, Integer> those = new LinkedHashMap<>(rows);
+            those.keySet().removeIf(path -> findings.get(path) != finding);
+            return those;
+        }
+    }
+
+    void forEachBatch(MaskedRun paths, Consumer<Batch> reader) {
+        KeyMerge entries = new KeyMerge(List.of(paths), 1 << 16);
+        for (boolean more = entries.advance(); more; ) {
+            Map<String, Integer> rows = new LinkedHashMap<>();
+            for (; more && rows.size() < PATHS_AT_ONCE; more = entries.advance()) {
+                rows.put(entries.cursor().path(), entries.cursor().row());
+            }
+            reader.accept(new Batch(rows, among(LinkedFolders.leaveOut(List.copyOf(rows.keySet()), dataFiles))));
+        }
+    }
+
+    private Map<String, Finding> among(List<String> paths) {
         Map<String, Finding> findings = new ConcurrentHashMap<>();
         IoClass.UPKEEP.run(() -> {
             ListedDates.of(paths.stream().filter(Vacuum::isDataFile).toList(), dataFiles)

@@ -43,7 +43,10 @@ final class OpenTables {
     /** What a table counts as while a request reads it in: the longest schema. */
     private static final long LOADING_BYTES = Json.MAX_REQUEST_BYTES;
 
-    /** Workers find a merge only in an open table, so one that has any stays this much longer. */
+    /**
+     * Workers find a merge only in an open table, so those that have any stay open. If they take over half of the room,
+     * they only stay this much longer.
+     */
     private static final Duration GRACE_FOR_MERGES = Duration.ofMinutes(1);
 
     private static final Duration CROWDED_FOR = Duration.ofMinutes(1);
@@ -209,7 +212,10 @@ final class OpenTables {
     /** Frees an eighth at once, so that the tables are not sorted for each one that is opened. */
     private void closeIdle() {
         long now = platform.nanoTime();
+        boolean keepsMerges = usages.values().stream().filter(usage -> hasMerges(usage.table)).mapToLong(usage -> usage.bytes).sum()
+                <= capacityBytes / 2;
         List<Idle> longestFirst = usages.values().stream()
+                .filter(usage -> !keepsMerges || !hasMerges(usage.table))
                 .map(usage -> new Idle(
                         usage.table,
                         now - usage.askedNanos - graceOf(usage.table).toNanos()))
@@ -242,6 +248,10 @@ final class OpenTables {
     }
 
     private static Duration graceOf(OpenTable table) {
-        return table.log().head().peek().merges().isEmpty() ? Duration.ZERO : GRACE_FOR_MERGES;
+        return hasMerges(table) ? GRACE_FOR_MERGES : Duration.ZERO;
+    }
+
+    private static boolean hasMerges(OpenTable table) {
+        return !table.log().head().peek().merges().isEmpty();
     }
 }

@@ -20,13 +20,17 @@ import java.util.stream.Stream;
  * been a new file under a dead name, whose commit is yet to come. Thread-safe.
  */
 record Tombstones(TableLog table, Router router) {
-    /** Comes after the last delete of {@code deleted} was answered, and before their claim is dropped. */
-    void add(MaskedRun deleted) {
+    /**
+     * Comes after the last delete of {@code deleted} was answered, and before their claim is dropped.
+     *
+     * @param isShortOfRoom leaves it to a later call to merge the week's tombstones
+     */
+    void add(MaskedRun deleted, boolean isShortOfRoom) {
         Storage storage = table.storage();
         TableState state = table.current();
         long nowMillis = table.clock().latestMillis();
         List<RunRef> sameWeek = in(state)
-                .filter(tombstone -> tombstone.weeksOld(nowMillis) == 0)
+                .filter(tombstone -> !isShortOfRoom && tombstone.weeksOld(nowMillis) == 0)
                 .map(Claim::ref)
                 .toList();
         List<MaskedRun> all = new ArrayList<>(storage.openWhole(sameWeek));

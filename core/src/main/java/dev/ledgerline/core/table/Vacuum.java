@@ -26,10 +26,8 @@ import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.table.ClaimedFiles.Finding;
 import dev.ledgerline.core.vacuum.ClaimCopies;
 import dev.ledgerline.core.vacuum.DeadFiles;
-import dev.ledgerline.core.vacuum.LinkedFolders;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +36,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -54,7 +51,6 @@ public final class Vacuum {
     private static final String METADATA_FOLDER = Storage.FOLDER + "/";
     private static final long RECORDS_PER_ROUND = 1 << 24;
     private static final int DELETES_AT_ONCE = 1000;
-    private static final int BATCHES_AT_ONCE = 8;
     private static final int MAX_CONFLICTS = 8;
 
     private final TableLog table;
@@ -100,7 +96,7 @@ public final class Vacuum {
         private final Consumer<String> deleted;
         private final long startMillis = table.clock().earliestMillis();
         private final Set<RunId> done = new HashSet<>();
-        private long recordsPerRound = RECORDS_PER_ROUND;
+        private boolean isShortOfRoom;
         private long files;
 
         /** The store's latest refusal to delete a file. It holds up no other file, and ends the pass. */
@@ -118,9 +114,9 @@ public final class Vacuum {
                 try {
                     return recovery.around(this::attempt);
                 } catch (LedgerlineException e) {
-                    if (!dryRun && recordsPerRound > 1 && ballast.releaseAfter(e)) {
-                        // The store may be full, and the ballast leaves room for the claim of one run.
-                        recordsPerRound = 1;
+                    if (!dryRun && !isShortOfRoom && (ballast.releaseAfter(e) || StoreException.tellsOfFullStore(e))) {
+                        // The ballast, which an earlier failure may have released, leaves room for the claim of one run.
+                        isShortOfRoom = true;
                     } else if (e.code() != ErrorCode.CONFLICT || ++conflicts > MAX_CONFLICTS) {
                         throw e;
                     }
@@ -184,7 +180,7 @@ public final class Vacuum {
                 return false;
             }
             List<DatedRun> consumed = CompactionPolicy.windows(
-                            expired, run -> run.ref().rows(), recordsPerRound)
+                            expired, run -> run.ref().rows(), isShortOfRoom ? 1 : RECORDS_PER_ROUND)
                     .get(0);
             try (DeadFiles deadFiles = new DeadFiles(storage)) {
                 MaskedRun dead = deadFiles.among(
@@ -195,17 +191,35 @@ public final class Vacuum {
                 if (dryRun) {
                     delete(dead, removed);
                 } else {
-                    RunRef claim = dead.liveRows() == 0
-                            ? null
-                            : storage.merge(List.of(dead), state.slot(), Cores.Priority.BULK);
-                    router.send(new Request.MakeClaim(DatedRun.ids(consumed), claim));
-                    if (claim != null) {
-                        finish(claim, dead, removed);
-                    }
+                    claimAndDelete(consumed, dead, removed, state.slot());
                 }
             }
             done.addAll(DatedRun.ids(consumed));
             return true;
+        }
+
+        private void claimAndDelete(List<DatedRun> consumed, MaskedRun dead, ClaimedFiles removed, long slot) {
+            RoaringBitmap stored = new RoaringBitmap();
+            RoaringBitmap absent = new RoaringBitmap();
+            if (isShortOfRoom) {
+                // The claim of a path that has no file takes room, and frees none.
+                removed.forEachBatch(dead, batch -> {
+                    batch.rowsOf(Finding.DEAD).values().forEach(stored::add);
+                    batch.rowsOf(Finding.NEWER).values().forEach(stored::add);
+                    batch.rowsOf(Finding.ABSENT).values().forEach(absent::add);
+                });
+            }
+            MaskedRun claimed = isShortOfRoom ? only(stored, dead) : dead;
+            RunRef claim = claimed.liveRows() == 0 ? null : storage.merge(List.of(claimed), slot, Cores.Priority.BULK);
+            router.send(new Request.MakeClaim(DatedRun.ids(consumed), claim));
+            if (claim != null) {
+                finish(claim, claimed, removed);
+            }
+            if (!absent.isEmpty()) {
+                for (KeyMerge paths = new KeyMerge(List.of(only(absent, dead)), 1 << 16); paths.advance(); ) {
+                    report(List.of(paths.cursor().path()));
+                }
+            }
         }
 
         /** Those that neither retention nor an open merge needs. */
@@ -237,38 +251,21 @@ public final class Vacuum {
                 router.send(new Request.FinishClaim(lasting.id()));
             }
             if (!deletes.sent().isEmpty()) {
-                new Tombstones(table, router).add(only(deletes.sent(), dead));
+                new Tombstones(table, router).add(only(deletes.sent(), dead), isShortOfRoom);
             }
             router.send(new Request.FinishClaim(claim.id()));
         }
 
         private Deletes delete(MaskedRun paths, ClaimedFiles removed) {
             Deletes deletes = new Deletes(new RoaringBitmap(), new RoaringBitmap());
-            KeyMerge entries = new KeyMerge(List.of(paths), 1 << 16);
-            Map<String, Integer> rows = new LinkedHashMap<>();
-            for (boolean more = true; more; rows.clear()) {
-                while (more && rows.size() < DELETES_AT_ONCE * BATCHES_AT_ONCE) {
-                    more = entries.advance();
-                    if (more) {
-                        rows.put(entries.cursor().path(), entries.cursor().row());
-                    }
-                }
-                List<String> batch = LinkedFolders.leaveOut(List.copyOf(rows.keySet()), dataFiles);
-                Map<String, Finding> findings = removed.among(batch);
-                Function<Finding, List<String>> those = finding -> batch.stream()
-                        .filter(path -> findings.get(path) == finding)
-                        .toList();
-                List<String> dead = those.apply(Finding.DEAD);
-                Set<String> inDoubt = flush(dead);
-                rows.forEach((path, row) -> {
-                    if (findings.get(path) == Finding.DEAD) {
-                        (inDoubt.contains(path) ? deletes.unsettled() : deletes.sent()).add(row);
-                    }
-                });
+            removed.forEachBatch(paths, batch -> {
+                Map<String, Integer> dead = batch.rowsOf(Finding.DEAD);
+                Set<String> inDoubt = flush(List.copyOf(dead.keySet()));
+                dead.forEach((path, row) -> (inDoubt.contains(path) ? deletes.unsettled() : deletes.sent()).add(row));
                 // No delete goes out for these, since it could only hit a new file.
-                report(those.apply(Finding.ABSENT));
-                putOff(those.apply(Finding.NEWER));
-            }
+                report(List.copyOf(batch.rowsOf(Finding.ABSENT).keySet()));
+                putOff(List.copyOf(batch.rowsOf(Finding.NEWER).keySet()));
+            });
             return deletes;
         }
 

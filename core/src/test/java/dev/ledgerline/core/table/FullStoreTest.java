@@ -6,16 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.FaultyStore;
+import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.TestResources;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class FullStoreTest {
@@ -47,6 +54,50 @@ class FullStoreTest {
             Ballast.forAlter(restarted.store).restore(0);
             watch.run();
             assertThat(cluster.objects("log/")).hasSizeGreaterThan(slots.size());
+        }
+    }
+
+    @Test
+    void pathsWithoutFilesDoNotUseUpTheRoomThatVacuumNeeds() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node node = cluster.start();
+            Random random = new Random(1);
+            Map<String, Long> fileless = new HashMap<>();
+            while (fileless.size() < 5000) {
+                fileless.put(new UUID(random.nextLong(), random.nextLong()).toString(), 1L);
+            }
+            node.send(new Model.Edit(fileless, Set.of()), CommitOptions.NONE);
+            node.send(new Model.Edit(Map.of(), fileless.keySet()), CommitOptions.NONE);
+            cluster.store.create(NAME + "/old", ByteBuffer.allocate(1 << 20));
+            node.send(Model.Edit.add("old", 1 << 20), CommitOptions.NONE);
+            node.send(Model.Edit.remove("old"), CommitOptions.NONE);
+            node.table().checkpoint(false);
+            cluster.clock.advance(Duration.ofDays(1));
+            MemoryStore objects = cluster.store.objects();
+            long capacity = objects.totalBytes() + (16 << 10);
+            node.store.onEveryStep(step -> {
+                if (step.kind() == StoreStep.Kind.CREATED && objects.totalBytes() > capacity) {
+                    objects.delete(List.of(step.name()));
+                    throw new StoreException("No space left on device");
+                }
+            });
+
+            assertThat(node.table().vacuum().run(false, path -> {}).files()).isEqualTo(5001);
+
+            assertThat(cluster.hasDataFile("old")).isFalse();
+        }
+    }
+
+    @Test
+    @KnownBug("writers-take-the-ballast")
+    void aWriterLeavesTheRoomThatTheBallastHasMade() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node node = cluster.start();
+            node.append(1);
+            node.ledger.restoreBallast();
+            Ballast.forFreeing(node.store).releaseAfter(new StoreException("No space left on device"));
+
+            assertThatThrownBy(() -> node.append(1)).isInstanceOf(LedgerlineException.class);
         }
     }
 

@@ -6,7 +6,9 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.rows.data.Commits;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,7 +52,7 @@ final class Sweep {
     private static void sweep(TableClient table, Store store, Staging staging, @Nullable MergeInfo merge) {
         List<String> notes = new ArrayList<>(staging.notes());
         Map<String, Staging.Listing> listings = staging.listingsAmong(notes);
-        Set<String> garbage = garbage(table, merge, List.copyOf(listings.values()));
+        Set<String> garbage = garbage(table, store, merge, List.copyOf(listings.values()));
         Instant recent = Instant.now().minus(LONGEST_UPLOAD);
         listings.forEach((note, listing) -> {
             // A worker that lost the race may still be storing these, so the next sweep must look again.
@@ -91,7 +93,7 @@ final class Sweep {
         return info;
     }
 
-    private static Set<String> garbage(TableClient table, @Nullable MergeInfo merge, List<Staging.Listing> listings) {
+    private static Set<String> garbage(TableClient table, Store store, @Nullable MergeInfo merge, List<Staging.Listing> listings) {
         if (listings.isEmpty()) {
             return Set.of();
         }
@@ -101,7 +103,10 @@ final class Sweep {
                 ? List.of(merge.version())
                 : possibleCommits(table, listings.get(0));
         if (versions == null || !tryRemoveCommitted(table, versions, paths)) {
-            paths.removeIf(path -> !path.startsWith(Staging.FOLDER));
+            // Vacuum deletes those that the table does not know.
+            List<String> unsure = paths.stream().filter(path -> !path.startsWith(Staging.FOLDER)).toList();
+            new WriteNotes(store, Platform.system()).write(listings.get(0).tableId(), unsure);
+            unsure.forEach(paths::remove);
         }
         return paths;
     }

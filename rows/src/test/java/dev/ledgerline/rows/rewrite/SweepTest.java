@@ -81,7 +81,8 @@ class SweepTest {
     }
 
     @Test
-    void theFilesOfAMergeWhoseCommitHasExpiredStayAndItsNotesGo() {
+    void theFilesOfAMergeWhoseCommitHasExpiredAreLeftToVacuum() {
+        attempt(merge.id(), "lost");
         attempt(merge.id(), "won");
         merge.putResult(0, Actions.of(List.of(DataFile.of("won", 1)), List.of()));
         merge.commit();
@@ -89,6 +90,12 @@ class SweepTest {
 
         Sweep.run(table, store);
 
+        assertThat(cluster.storedPaths("t")).contains("won", "lost");
+        for (String note : store.list("_staging/write-", "", 10)) {
+            store.create(note.replaceFirst("\\d{15}", "0".repeat(15)), ByteBuffer.wrap(store.read(note)));
+            store.delete(List.of(note));
+        }
+        table.vacuum(false, path -> {});
         assertThat(cluster.storedPaths("t")).containsExactly("won");
     }
 
