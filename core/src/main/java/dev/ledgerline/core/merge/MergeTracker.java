@@ -149,8 +149,7 @@ public final class MergeTracker {
 
     /** Returns whether there is such a task. */
     public boolean renew(RunId id, int task) {
-        Optional<Entry.MergeOpened> open =
-                stateFor(id).merge(id).filter(merge -> task >= 0 && task < merge.tasks());
+        Optional<Entry.MergeOpened> open = stateFor(id).merge(id).filter(merge -> task >= 0 && task < merge.tasks());
         open.ifPresent(merge -> watch(merge).renew(task));
         return open.isPresent();
     }

@@ -2,21 +2,21 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.replay.StoreDates;
+import dev.ledgerline.core.run.KeyMerge;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.vacuum.ListedDates;
-import dev.ledgerline.core.run.KeyMerge;
-import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.vacuum.LinkedFolders;
+import dev.ledgerline.core.vacuum.ListedDates;
 import java.util.LinkedHashMap;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Tells the files that were removed from others that have their names: one that was stored after the removal may be some

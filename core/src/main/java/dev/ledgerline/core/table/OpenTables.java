@@ -212,7 +212,10 @@ final class OpenTables {
     /** Frees an eighth at once, so that the tables are not sorted for each one that is opened. */
     private void closeIdle() {
         long now = platform.nanoTime();
-        boolean keepsMerges = usages.values().stream().filter(usage -> hasMerges(usage.table)).mapToLong(usage -> usage.bytes).sum()
+        boolean keepsMerges = usages.values().stream()
+                        .filter(usage -> hasMerges(usage.table))
+                        .mapToLong(usage -> usage.bytes)
+                        .sum()
                 <= capacityBytes / 2;
         List<Idle> longestFirst = usages.values().stream()
                 .filter(usage -> !keepsMerges || !hasMerges(usage.table))

@@ -115,7 +115,8 @@ public final class Vacuum {
                     return recovery.around(this::attempt);
                 } catch (LedgerlineException e) {
                     if (!dryRun && !isShortOfRoom && (ballast.releaseAfter(e) || StoreException.tellsOfFullStore(e))) {
-                        // The ballast, which an earlier failure may have released, leaves room for the claim of one run.
+                        // The ballast, which an earlier failure may have released, leaves room for the claim of one
+                        // run.
                         isShortOfRoom = true;
                     } else if (e.code() != ErrorCode.CONFLICT || ++conflicts > MAX_CONFLICTS) {
                         throw e;

@@ -93,7 +93,8 @@ final class Sweep {
         return info;
     }
 
-    private static Set<String> garbage(TableClient table, Store store, @Nullable MergeInfo merge, List<Staging.Listing> listings) {
+    private static Set<String> garbage(
+            TableClient table, Store store, @Nullable MergeInfo merge, List<Staging.Listing> listings) {
         if (listings.isEmpty()) {
             return Set.of();
         }
@@ -104,7 +105,9 @@ final class Sweep {
                 : possibleCommits(table, listings.get(0));
         if (versions == null || !tryRemoveCommitted(table, versions, paths)) {
             // Vacuum deletes those that the table does not know.
-            List<String> unsure = paths.stream().filter(path -> !path.startsWith(Staging.FOLDER)).toList();
+            List<String> unsure = paths.stream()
+                    .filter(path -> !path.startsWith(Staging.FOLDER))
+                    .toList();
             new WriteNotes(store, Platform.system()).write(listings.get(0).tableId(), unsure);
             unsure.forEach(paths::remove);
         }
