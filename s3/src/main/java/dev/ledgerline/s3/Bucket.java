@@ -1,5 +1,7 @@
 package dev.ledgerline.s3;
 
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.store.CorruptException;
@@ -60,10 +62,12 @@ final class Bucket {
 
     private final S3Client client;
     private final String name;
+    private final StagedPut staged;
 
     Bucket(S3Client client, String name) {
         this.client = client;
         this.name = name;
+        this.staged = new StagedPut(client, name);
     }
 
     String location() {
@@ -80,19 +84,25 @@ final class Bucket {
      * @param content gives the same bytes every time
      */
     boolean putIfAbsent(String key, long length, Supplier<InputStream> content) {
-        return putIfAbsent(key, length, content, new Attempts("create", location(key), length));
+        return putIfAbsent(key, length, content, new Attempts("create", location(key), length), false);
+    }
+
+    /** Like {@link #putIfAbsent}, for a key that others may want while this process is frozen amid its request. */
+    boolean contend(String key, long length, Supplier<InputStream> content) {
+        boolean isStaged = length > Store.ONE_WRITE_BYTES && staged.isNeeded();
+        return putIfAbsent(key, length, content, new Attempts("create", location(key), length), isStaged);
     }
 
     /** Fails unless its first attempt creates the object, since one that went unanswered may land at any time. */
     void putOnce(String key, long length, Supplier<InputStream> content) {
         Attempts attempts = new Attempts("create", location(key), length);
-        if (!putIfAbsent(key, length, content, attempts) || attempts.isRetry()) {
+        if (!putIfAbsent(key, length, content, attempts, false) || attempts.isRetry()) {
             throw new StoreException(
                     "Could not create " + location(key) + " at the first attempt. Try again with a new name.");
         }
     }
 
-    private boolean putIfAbsent(String key, long length, Supplier<InputStream> content, Attempts attempts) {
+    private boolean putIfAbsent(String key, long length, Supplier<InputStream> content, Attempts attempts, boolean isStaged) {
         if (length > LARGEST_PUT_BYTES) {
             throw LedgerlineException.tooLarge(
                     "%s would have %s, but one S3 object may have 5 GB here. Write smaller files."
@@ -104,7 +114,11 @@ final class Bucket {
                 ContentStreamProvider.fromInputStreamSupplier(content), length, "application/octet-stream");
         return attempts.run(timeout -> {
             try {
-                client.putObject(
+                if (isStaged) {
+                    staged.put(key, body, md5, Map.of(WRITE_TOKEN, token), timeout);
+                    return true;
+                }
+                PutObjectResponse reply = client.putObject(
                         put -> put.bucket(name)
                                 .key(key)
                                 .ifNoneMatch("*")
@@ -112,11 +126,13 @@ final class Bucket {
                                 .metadata(Map.of(WRITE_TOKEN, token))
                                 .overrideConfiguration(timeout),
                         body);
+                staged.learnFrom(reply.sdkHttpResponse());
                 return true;
             } catch (S3Exception refusal) {
                 if (refusal.statusCode() != 412) {
                     throw refusal;
                 }
+                staged.learnFrom(refusal.awsErrorDetails().sdkHttpResponse());
                 return attempts.isRetry() && token.equals(tokenOf(key));
             }
         });

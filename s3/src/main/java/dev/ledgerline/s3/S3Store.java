@@ -49,7 +49,7 @@ final class S3Store implements Store {
     @Override
     public boolean create(String name, ByteBuffer... content) {
         long length = Stream.of(content).mapToLong(ByteBuffer::remaining).sum();
-        return bucket.putIfAbsent(Names.checked(name), length, () -> streamOf(content));
+        return bucket.contend(Names.checked(name), length, () -> streamOf(content));
     }
 
     @Override

@@ -141,11 +141,10 @@ final class FaultyRelay implements AutoCloseable {
     private void serve(Socket client) {
         try (client) {
             String head = readHead(client.getInputStream());
-            Matcher length = CONTENT_LENGTH.matcher(head);
-            byte[] body = client.getInputStream().readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
+            byte[] body = readBody(head, client.getInputStream());
             requests.add(head);
             Fault next = script.poll();
-            byte[] reply = (next == null ? PASS : next).reply(() -> forward(head, body));
+            byte[] reply = (next == null ? PASS : next).reply(() -> forward(serverPort, head, body));
             if (reply == null) {
                 stalls.release();
                 client.getInputStream().readAllBytes();
@@ -157,7 +156,7 @@ final class FaultyRelay implements AutoCloseable {
         }
     }
 
-    private byte[] forward(String head, byte[] body) throws IOException {
+    static byte[] forward(int serverPort, String head, byte[] body) throws IOException {
         try (Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort)) {
             String closing =
                     head.replaceAll("(?i)\r\nconnection: [^\r]*", "").strip() + "\r\nConnection: close\r\n\r\n";
@@ -167,7 +166,12 @@ final class FaultyRelay implements AutoCloseable {
         }
     }
 
-    private static String readHead(InputStream input) throws IOException {
+    static byte[] readBody(String head, InputStream input) throws IOException {
+        Matcher length = CONTENT_LENGTH.matcher(head);
+        return input.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
+    }
+
+    static String readHead(InputStream input) throws IOException {
         ByteArrayOutputStream head = new ByteArrayOutputStream();
         while (!head.toString(ISO_8859_1).endsWith("\r\n\r\n")) {
             int next = input.read();

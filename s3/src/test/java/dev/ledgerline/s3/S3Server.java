@@ -29,8 +29,8 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
  * <p>{@code Stores.open(S3Server.shared().newLocation())} works as it is. Give child processes {@link #environment}.
  */
 public final class S3Server {
-    private static final String ACCESS_KEY = "ledgerline-test";
-    private static final String SECRET_KEY = "ledgerline-test-secret";
+    static final String ACCESS_KEY = "ledgerline-test";
+    static final String SECRET_KEY = "ledgerline-test-secret";
     private static final String QUIET_LOG = """
             <configuration>
               <appender name="out" class="ch.qos.logback.core.ConsoleAppender">
@@ -179,7 +179,7 @@ public final class S3Server {
         }
     }
 
-    private static int freePort() throws IOException {
+    static int freePort() throws IOException {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return socket.getLocalPort();
         }

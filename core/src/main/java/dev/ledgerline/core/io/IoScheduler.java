@@ -44,6 +44,8 @@ public final class IoScheduler {
     public enum Kind {
         READ,
         WRITE,
+        /** May take several requests. */
+        LONG_WRITE,
         LIST
     }
 
@@ -160,7 +162,7 @@ public final class IoScheduler {
             this.ioClass = ioClass;
             this.bytes = bytes;
             this.call = call;
-            this.isSlot = kind == Kind.WRITE;
+            this.isSlot = kind == Kind.WRITE || kind == Kind.LONG_WRITE;
             this.budget = isSlot ? slotHedgeBudget : hedgeBudget;
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
         }

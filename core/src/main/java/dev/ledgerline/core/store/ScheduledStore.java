@@ -38,7 +38,7 @@ final class ScheduledStore extends ForwardingStore {
         ByteBuffer bytes = ByteBuffer.allocate((int) length);
         Stream.of(content).forEach(piece -> bytes.put(piece.duplicate()));
         AtomicInteger sent = new AtomicInteger();
-        return hedged(name, Kind.WRITE, length, () -> {
+        return hedged(name, length > ONE_WRITE_BYTES ? Kind.LONG_WRITE : Kind.WRITE, length, () -> {
             sent.incrementAndGet();
             return inner.create(name, ByteBuffer.wrap(bytes.array())) || (sent.get() > 1 && holds(name, bytes.array()));
         });

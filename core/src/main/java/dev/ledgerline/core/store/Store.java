@@ -111,6 +111,9 @@ public interface Store {
         return OptionalLong.empty();
     }
 
+    /** With its request's head, content up to this size leaves in one write to the socket, also with TLS. More may take another way. */
+    int ONE_WRITE_BYTES = 12 << 10;
+
     /** A listed object, and what {@link #storedMillis} would say of it. */
     record Dated(String name, OptionalLong storedMillis) {}
 

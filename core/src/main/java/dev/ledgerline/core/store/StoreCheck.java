@@ -80,6 +80,11 @@ public final class StoreCheck {
         require(store.read(name) == null, "it returned an object that was never written");
         require(create(name, 1), "it refused to create a new object");
         require(!create(name, 2), "it created the same object twice");
+        if (store.isRemote()) {
+            require(
+                    !store.create(name, ByteBuffer.allocate(Store.ONE_WRITE_BYTES + 1)),
+                    "it let a larger object replace the first");
+        }
         require(holds(name, 1), "it did not return what was written first");
         require(store.list(name, "", 1).contains(name), "it did not list an object just written");
     }

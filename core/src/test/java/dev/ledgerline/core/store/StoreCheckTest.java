@@ -47,6 +47,19 @@ class StoreCheckTest {
     }
 
     @Test
+    void aServerThatHonoursTheConditionOnlyForSmallObjectsIsRefused() {
+        faulty.moveFarAway();
+        Store careless = new ForwardingStore(faulty) {
+            @Override
+            public boolean create(String name, ByteBuffer... content) {
+                return content[0].remaining() > ONE_WRITE_BYTES || super.create(name, content);
+            }
+        };
+
+        assertThatThrownBy(checked(careless)::checkIfWritable).hasMessageContaining("let a larger object replace");
+    }
+
+    @Test
     void aFullStoreOpensAndIsCheckedOnceItHasRoom() {
         faulty.onEveryStep(step -> {
             if (step.kind() == StoreStep.Kind.CREATE) {

@@ -2,16 +2,13 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.KeySearch;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.StoreStep;
@@ -159,25 +156,6 @@ class LivenessTest {
             writeWhileWatched(cluster, successor, third);
             assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> successor.send(Edit.add("c", 1), CommitOptions.NONE));
             assertThat(third.table().describe(At.newest()).sequencer()).isEqualTo("third");
-        }
-    }
-
-    /** The store acts as MinIO does while it waits for the rest of a conditional write: it answers nothing for that name. */
-    @Test
-    @KnownBug("half-sent-slot-locks-minio")
-    void aSequencerThatFreezesAmidASlotsUploadIsReplaced() {
-        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
-            Cluster.Node frozen = cluster.startRemote("frozen");
-            Cluster.Node second = cluster.startRemote("second");
-            frozen.append(1);
-            second.append(1);
-            String halfSent = Log.nameOf(frozen.table().log().current().slot() + 1);
-            second.store.failAlways(step -> step.name().endsWith(halfSent));
-            second.link = CUT;
-            second.hearsPings = false;
-
-            assertThatCode(() -> second.send(Edit.add("b", 1), CommitOptions.NONE))
-                    .doesNotThrowAnyException();
         }
     }
 

@@ -1,0 +1,186 @@
+package dev.ledgerline.s3;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreCheck;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Runs a real MinIO, if one is on the PATH. */
+class MinioLockTest {
+    private static final int LARGE = 100_000;
+    private static final ExecutorService THREADS = Executors.newCachedThreadPool();
+    private static Process minio;
+    private static int port;
+    private static Store store;
+
+    @BeforeAll
+    static void start(@TempDir Path home) throws Exception {
+        port = S3Server.freePort();
+        ProcessBuilder command = new ProcessBuilder(
+                        "minio",
+                        "server",
+                        home.resolve("data").toString(),
+                        "--address",
+                        "127.0.0.1:" + port,
+                        "--certs-dir",
+                        home.resolve("certificates").toString())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+        command.environment()
+                .putAll(Map.of(
+                        "MINIO_ROOT_USER", S3Server.ACCESS_KEY,
+                        "MINIO_ROOT_PASSWORD", S3Server.SECRET_KEY,
+                        "MINIO_BROWSER", "off",
+                        "MINIO_UPDATE", "off"));
+        try {
+            minio = command.start();
+        } catch (IOException notInstalled) {
+            abort("MinIO is not on the PATH.");
+        }
+        S3Client client = clientAt(port);
+        long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        while (true) {
+            try {
+                client.createBucket(create -> create.bucket("bucket"));
+                break;
+            } catch (SdkException notYet) {
+                if (!minio.isAlive() || System.nanoTime() > deadline) {
+                    throw notYet;
+                }
+                Thread.sleep(100);
+            }
+        }
+        store = checked(client);
+    }
+
+    @AfterAll
+    static void stop() throws InterruptedException {
+        THREADS.shutdownNow();
+        if (minio != null) {
+            minio.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void aWriterThatStopsAmidALargeObjectKeepsNobodyFromItsName() throws Exception {
+        createBesideHalfSent("large", LARGE);
+    }
+
+    /** No process can stop between the packets of one write, but a network can. */
+    @Test
+    @KnownBug("half-sent-slot-locks-minio")
+    void aCutAmidASmallObjectKeepsNobodyFromItsName() throws Exception {
+        createBesideHalfSent("small", Store.ONE_WRITE_BYTES);
+    }
+
+    @Test
+    void ofLargeAndSmallCreatesThatRaceExactlyOneWins() {
+        for (int race = 0; race < 10; race++) {
+            String name = "race-" + race;
+            int small = race % 2;
+            List<byte[]> contents = IntStream.range(0, 6)
+                    .mapToObj(racer -> filled(racer < small ? 10 : LARGE, racer))
+                    .toList();
+            List<CompletableFuture<Boolean>> won = contents.stream()
+                    .map(content ->
+                            CompletableFuture.supplyAsync(() -> store.create(name, ByteBuffer.wrap(content)), THREADS))
+                    .toList();
+
+            List<byte[]> winners = IntStream.range(0, 6)
+                    .filter(racer -> won.get(racer).join())
+                    .mapToObj(contents::get)
+                    .toList();
+            assertThat(winners).hasSize(1);
+            assertThat(store.read(name)).isEqualTo(winners.get(0));
+        }
+    }
+
+    private static void createBesideHalfSent(String name, int length) throws Exception {
+        try (ServerSocket relay = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                S3Client relayed = clientAt(relay.getLocalPort());
+                Socket stuck = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            CompletableFuture<Void> halved = new CompletableFuture<>();
+            THREADS.execute(() -> {
+                try {
+                    while (true) {
+                        Socket from = relay.accept();
+                        THREADS.execute(() -> pass(from, name, stuck, halved));
+                    }
+                } catch (IOException closed) {
+                    // The test is over.
+                }
+            });
+            Store frozen = checked(relayed);
+            var unused = THREADS.submit(() -> frozen.create(name, ByteBuffer.wrap(filled(length, 1))));
+            assertThat(halved).succeedsWithin(Duration.ofMinutes(1));
+
+            assertThatCode(() -> assertThat(store.create(name, ByteBuffer.wrap(filled(10, 2))))
+                            .isTrue())
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    /** Passes one request on. Of the PUT to {@code name} only half arrives, and after it nothing. */
+    private static void pass(Socket from, String name, Socket stuck, CompletableFuture<Void> halved) {
+        try (from) {
+            String head = FaultyRelay.readHead(from.getInputStream());
+            byte[] body = FaultyRelay.readBody(head, from.getInputStream());
+            if (halved.isDone()) {
+                from.getInputStream().readAllBytes();
+            } else if (head.startsWith("PUT /bucket/store/" + name)) {
+                // The interim reply shows that MinIO has begun to wait for the body.
+                stuck.getOutputStream().write((head.strip() + "\r\nExpect: 100-continue\r\n\r\n").getBytes(ISO_8859_1));
+                FaultyRelay.readHead(stuck.getInputStream());
+                stuck.getOutputStream().write(body, 0, body.length / 2);
+                halved.complete(null);
+                from.getInputStream().readAllBytes();
+            } else {
+                from.getOutputStream().write(FaultyRelay.forward(port, head, body));
+            }
+        } catch (IOException clientGaveUp) {
+            // As it should.
+        }
+    }
+
+    private static Store checked(S3Client through) {
+        Store opened = S3StoreProvider.open("s3://bucket/store", through);
+        new StoreCheck(opened, Platform.system()).require();
+        return opened;
+    }
+
+    private static S3Client clientAt(int serverPort) {
+        return S3Server.clientFor(URI.create("http://127.0.0.1:" + serverPort));
+    }
+
+    private static byte[] filled(int length, int value) {
+        byte[] bytes = new byte[length];
+        Arrays.fill(bytes, (byte) value);
+        return bytes;
+    }
+}
