@@ -1,10 +1,9 @@
 package dev.ledgerline.s3;
 
-import software.amazon.awssdk.services.s3.model.PutObjectResponse;
-import dev.ledgerline.core.store.Store;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,6 +35,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -102,7 +102,8 @@ final class Bucket {
         }
     }
 
-    private boolean putIfAbsent(String key, long length, Supplier<InputStream> content, Attempts attempts, boolean isStaged) {
+    private boolean putIfAbsent(
+            String key, long length, Supplier<InputStream> content, Attempts attempts, boolean isStaged) {
         if (length > LARGEST_PUT_BYTES) {
             throw LedgerlineException.tooLarge(
                     "%s would have %s, but one S3 object may have 5 GB here. Write smaller files."

@@ -31,7 +31,8 @@ final class StagedPut {
 
     /** @param reply one that decided a conditional PUT */
     void learnFrom(SdkHttpResponse reply) {
-        isMinio.compareAndSet(null, reply.firstMatchingHeader("Server").orElse("").startsWith("MinIO"));
+        isMinio.compareAndSet(
+                null, reply.firstMatchingHeader("Server").orElse("").startsWith("MinIO"));
     }
 
     boolean isNeeded() {

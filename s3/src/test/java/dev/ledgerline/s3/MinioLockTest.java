@@ -54,10 +54,14 @@ class MinioLockTest {
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD);
         command.environment()
                 .putAll(Map.of(
-                        "MINIO_ROOT_USER", S3Server.ACCESS_KEY,
-                        "MINIO_ROOT_PASSWORD", S3Server.SECRET_KEY,
-                        "MINIO_BROWSER", "off",
-                        "MINIO_UPDATE", "off"));
+                        "MINIO_ROOT_USER",
+                        S3Server.ACCESS_KEY,
+                        "MINIO_ROOT_PASSWORD",
+                        S3Server.SECRET_KEY,
+                        "MINIO_BROWSER",
+                        "off",
+                        "MINIO_UPDATE",
+                        "off"));
         try {
             minio = command.start();
         } catch (IOException notInstalled) {

@@ -144,25 +144,20 @@ final class Succession {
 
     /** @param isCutOff asked during the wait for a quiet log, if the log has moved in the silence and so may go on */
     private boolean depose(Entry.Fence silent, long sinceNanos, BooleanSupplier isCutOff) {
-        long knownSlot = head.peek().slot();
         TableState before = lookIn(silent);
         if (before == null) {
             return true;
         }
         long lookedNanos = platform.nanoTime();
-        long silentNanos = lookedNanos - sinceNanos;
-        // Slots that the head may not serve yet have not moved it.
-        long stillNanos = before.slot() > knownSlot ? 0 : head.sinceLastMove().toNanos();
         TableState after = before;
-        if (Math.min(silentNanos, stillNanos) < 2 * QUIET.toNanos()) {
-            Duration wait = QUIET;
-            if (silentNanos >= 2 * QUIET.toNanos() && stillNanos < QUIET.toNanos()) {
-                if (isCutOff.getAsBoolean()) {
-                    return outrun(silent);
-                }
-                wait = QUIET.minusNanos(Math.min(QUIET.toNanos(), platform.nanoTime() - lookedNanos));
+        if (lookedNanos - sinceNanos < 2 * QUIET.toNanos()) {
+            platform.sleep(QUIET);
+            after = lookIn(silent);
+        } else if (head.sinceLogGrew().compareTo(QUIET) < 0) {
+            if (isCutOff.getAsBoolean()) {
+                return outrun(silent);
             }
-            platform.sleep(wait);
+            platform.sleep(QUIET.minusNanos(Math.min(QUIET.toNanos(), platform.nanoTime() - lookedNanos)));
             after = lookIn(silent);
         }
         if (after != null && after.slot() == before.slot()) {

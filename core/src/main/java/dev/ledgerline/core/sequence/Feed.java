@@ -20,8 +20,8 @@ public final class Feed {
     /** A little below what a message between coordinators may hold. */
     private static final long MAX_RECENT_BYTES = 4 << 20;
 
-    /** The answer comes from memory, so this is longer than a collection or a wait for a core. */
-    private static final Duration PATIENCE = Duration.ofMillis(250);
+    /** Longer than a full collection of a small heap, since a reader that gives up may cost the sequencer its marker. */
+    private static final Duration PATIENCE = Duration.ofMillis(600);
 
     private final TableLog table;
     private final Head head;

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -44,6 +45,9 @@ public final class Head {
     /** How often a reading of the log looks in every way for lost slots, and for a removed folder. */
     private static final Duration SURVEY_EVERY = Duration.ofSeconds(1);
 
+    /** A process that has not seen the log's end for this long may have many slots to fetch. */
+    private static final Duration ABSENCE = Duration.ofSeconds(1);
+
     private static final int CACHED_AHEAD = 1000;
 
     private final Storage storage;
@@ -54,6 +58,7 @@ public final class Head {
     private final Marker marker;
     private final Continuity continuity;
     private final Combiner<Probe> probes;
+    private final Lock returning;
     private final AtomicReference<TableState> state = new AtomicReference<>(TableState.BLANK);
 
     /** The last slot that this process has confirmed or may have served. A rebuild can leave the state behind it. */
@@ -64,7 +69,12 @@ public final class Head {
 
     private volatile long movedNanos;
     private volatile long surveyedNanos;
+    private volatile long readNanos;
+    private final AtomicReference<Growth> lastGrowth = new AtomicReference<>(new Growth(-1, 0));
     private volatile ToLongFunction<TableState> sequencersWord = known -> -1;
+
+    /** When a reading first ended at a slot. */
+    private record Growth(long slot, long nanos) {}
 
     /** One caller's wait for a probe. */
     private static final class Probe extends Combiner.Waiter {
@@ -80,6 +90,7 @@ public final class Head {
         this.marker = new Marker(log, platform);
         this.continuity = new Continuity(log, history);
         this.probes = new Combiner<>(platform, this::runProbe);
+        this.returning = platform.newLock();
     }
 
     /** A true state of the table, but maybe an old one. No answer may rest on it. */
@@ -154,7 +165,7 @@ public final class Head {
 
     /** The state at the end of the log. It may be ahead of the sequencer, so only a takeover may rest on it. */
     public TableState look() {
-        return look(false);
+        return inTurnIfAbsent(() -> look(false));
     }
 
     /** Like {@link #look}, for writing a fence: it does all that can be done to tell the end of the log from a hole. */
@@ -181,6 +192,12 @@ public final class Head {
     /** How long ago this process last learned of a new slot. */
     public Duration sinceLastMove() {
         return Duration.ofNanos(platform.nanoTime() - movedNanos);
+    }
+
+    /** How long ago this process first saw the log's last slot, which it may not have served yet. */
+    public Duration sinceLogGrew() {
+        Growth read = Objects.requireNonNull(lastGrowth.get());
+        return read.slot() >= peek().slot() ? Duration.ofNanos(platform.nanoTime() - read.nanos()) : sinceLastMove();
     }
 
     /** Whether this process was the sequencer as of {@code at}. */
@@ -263,11 +280,25 @@ public final class Head {
     private void catchUp() {
         while (true) {
             TableState known = peek();
-            TableState next = readToEnd(known, false);
+            TableState next = inTurnIfAbsent(() -> readToEnd(known, false));
             makeServable(next);
             if (offer(known, next) || peek().slot() >= next.slot()) {
                 return;
             }
+        }
+    }
+
+    /** Readings side by side would each fetch all that was missed. In turn, the later ones find it at hand. */
+    private TableState inTurnIfAbsent(Supplier<TableState> reading) {
+        long nowNanos = platform.nanoTime();
+        if (Math.min(nowNanos - readNanos, nowNanos - movedNanos) < ABSENCE.toNanos()) {
+            return reading.get();
+        }
+        LockWaits.await(returning, "catching up with the log");
+        try {
+            return reading.get();
+        } finally {
+            returning.unlock();
         }
     }
 
@@ -277,6 +308,10 @@ public final class Head {
         TableState end = known.slot() < 0 ? load(known) : readOn(known, surveys);
         if (surveys) {
             surveyedNanos = startNanos;
+        }
+        readNanos = platform.nanoTime();
+        if (end.slot() > known.slot()) {
+            lastGrowth.updateAndGet(last -> last.slot() < end.slot() ? new Growth(end.slot(), readNanos) : last);
         }
         return end;
     }

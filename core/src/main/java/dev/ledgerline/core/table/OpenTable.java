@@ -14,6 +14,7 @@ import dev.ledgerline.core.cluster.SharedJob;
 import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.RunKeeper;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.StoreProof;
 import dev.ledgerline.core.sequence.TableLog;
@@ -74,7 +75,8 @@ final class OpenTable {
         this.maintenance = new TableMaintenance(root, table, currentLeader, router, feed, recovery, keeper, peers);
         this.compactionLeases = new CompactionLeases(table, router);
         this.leaseGate = new LeaseGate(resources.platform()::nanoTime);
-        this.verification = new SharedJob<>(resources.platform(), () -> Verifier.verify(table));
+        this.verification =
+                new SharedJob<>(resources.platform(), () -> IoClass.UPKEEP.call(() -> Verifier.verify(table)));
     }
 
     String name() {

@@ -10,6 +10,7 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.cluster.SequencerWatch;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.prefetch.RunKeeper;
+import dev.ledgerline.core.replay.Roots;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
@@ -34,6 +35,7 @@ final class TableMaintenance {
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
     private static final Duration CHECK_ROOT_EVERY = Duration.ofSeconds(30);
     private static final Duration REST_AFTER_DROP = Duration.ofSeconds(10);
+    private static final int MOST_SLOTS_OF_EARLIER_TABLES = 100;
 
     private final Store root;
     private final TableLog table;
@@ -136,6 +138,9 @@ final class TableMaintenance {
     void clean() {
         TableState state = table.head().peek();
         if (state.identity() != null) {
+            if (hasLongWayFromRoot(state)) {
+                ifLeading("first checkpoint", leader -> leader.checkpointer().checkpointNow() > 0);
+            }
             ifLeading("cleanup", leader -> {
                 rest("cleanup", Cleaner.period(state.definition()));
                 return Ballast.forFreeing(root).releasingOnFailure(() -> {
@@ -149,6 +154,14 @@ final class TableMaintenance {
                 return true;
             });
         }
+    }
+
+    /** A name whose tables are dropped before their first checkpoint would otherwise be replayed through all of them. */
+    private static boolean hasLongWayFromRoot(TableState state) {
+        return state.exists()
+                && state.version() > 0
+                && Roots.newestOf(state) == null
+                && state.createdSlot() - state.upkeep().cleanup().floorSlot() > MOST_SLOTS_OF_EARLIER_TABLES;
     }
 
     TableStatus status() {

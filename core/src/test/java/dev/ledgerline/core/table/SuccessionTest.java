@@ -7,11 +7,15 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.runtime.Pending;
+import dev.ledgerline.core.sequence.Head;
+import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class SuccessionTest {
@@ -60,6 +64,56 @@ class SuccessionTest {
 
             assertThat(Duration.ofNanos(cluster.clock.nanoTime() - startNanos))
                     .isLessThan(Duration.ofSeconds(1).plus(QUIET));
+        }
+    }
+
+    @Test
+    void readingsAfterAnAbsenceFetchWhatWasMissedOnce() throws InterruptedException {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node sequencer = cluster.start("sequencer");
+            Cluster.Node away = cluster.start("away");
+            sequencer.append(1);
+            away.version();
+            Head head = away.table().log().head();
+            String missed = Log.nameOf(head.peek().slot() + 1);
+            cluster.clock.advance(Duration.ofSeconds(3));
+            sequencer.append(2);
+            Thread second = new Thread(head::look);
+            AtomicInteger fetches = new AtomicInteger();
+            away.store.onEveryStep(step -> {
+                if (StoreStep.Kind.READ.of(missed).test(step) && fetches.incrementAndGet() == 1) {
+                    second.start();
+                    while (second.isAlive() && second.getState() != Thread.State.TIMED_WAITING) {
+                        Thread.onSpinWait();
+                    }
+                }
+            });
+
+            head.look();
+            second.join();
+
+            assertThat(fetches).hasValue(1);
+        }
+    }
+
+    @Test
+    void aProcessThatStartsDoesNotReplayEveryTableThatHasHadTheName() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node sequencer = cluster.start("sequencer");
+            for (int table = 0; table < 50; table++) {
+                sequencer.table().drop();
+                sequencer.ledger.create(TableFixture.NAME, Cluster.DEFINITION);
+                sequencer.send(Edit.add("only", table), CommitOptions.NONE);
+            }
+            sequencer.ledger.clean();
+            Cluster.Node restarted = cluster.start("restarted");
+            List<StoreStep> steps = restarted.store.recordSteps();
+
+            assertThat(restarted.files(At.newest())).containsOnlyKeys("only");
+
+            assertThat(steps).filteredOn(StoreStep.Kind.READ.of("/log/")).hasSizeLessThan(30);
+            assertThat(restarted.files(At.version(0))).isEmpty();
+            assertThat(restarted.table().verify().problems()).isEmpty();
         }
     }
 
