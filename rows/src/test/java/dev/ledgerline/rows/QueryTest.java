@@ -11,6 +11,7 @@ import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.query.OutputFormat;
 import dev.ledgerline.rows.query.Query;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class QueryTest {
@@ -133,11 +135,47 @@ class QueryTest {
     }
 
     @Test
-    @KnownBug("csv-row-of-nulls-is-skipped")
     void aRowOfOnlyNullsComesBackFromCsv() {
         cluster.client.create("nulls", table("a long; b long"));
 
         assertThat(cluster.append("nulls", print("SELECT NULL AS a, NULL AS b", OutputFormat.CSV))
+                        .rows())
+                .isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            1 | a long              | (1), (NULL), (2), (NULL)
+            2 | a string; b date    | (NULL, NULL), ('x', DATE '2026-12-01'), (NULL, NULL)
+            3 | a string; b string  | ('', ''), (' ', NULL), (NULL, ''), (chr(10), chr(9)), (chr(8195), NULL)
+            4 | a string; b string  | (concat('x', chr(13), chr(10)), chr(13)), ('a', 'b'), ('A', 'B_'), ('b', 'a'), ('a', 'a')
+            5 | a boolean           | (NULL), (true)
+            6 | a string; b boolean | ('a', NULL), (NULL, NULL), ('b', true)
+            """)
+    void rowsThatLookEmptyOrLikeTheHeaderComeBackFromCsv(int number, String columns, String values) {
+        String name = "alike" + number;
+        TableDefinition table = table(columns);
+        cluster.client.create(name, table);
+        String rows = "FROM (VALUES %s) v(%s)".formatted(values, Sql.names(table.schema()));
+
+        cluster.append(name, print(rows, OutputFormat.CSV));
+
+        assertThat(cluster.select("FROM " + name)).isEqualTo(Schemas.rows(model, rows));
+    }
+
+    @Test
+    void oneColumnWithOtherSeparatorsMakesTheSameTable() {
+        cluster.append("emails", print("FROM (VALUES ('a@x;b@x'), ('c@x;d@x')) v(email)", OutputFormat.CSV));
+
+        assertThat(cluster.select("SELECT email FROM emails")).containsExactly("(a@x;b@x,)", "(c@x;d@x,)");
+    }
+
+    @Test
+    @KnownBug("csv-row-of-nulls-is-skipped")
+    void aRowOfOnlyNullTextsComesBackFromCsv() {
+        cluster.client.create("no_texts", table("a string; b string"));
+
+        assertThat(cluster.append("no_texts", print("SELECT NULL::VARCHAR a, NULL::VARCHAR b", OutputFormat.CSV))
                         .rows())
                 .isOne();
     }

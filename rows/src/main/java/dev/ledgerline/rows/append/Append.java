@@ -20,6 +20,7 @@ import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.source.Absences;
 import dev.ledgerline.rows.source.Source;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +48,13 @@ public final class Append {
         try (Engine engine = Engine.open()) {
             TableDefinition definition = existing != null ? existing.definition() : define(engine, files);
             requireAgreement(definition);
-            Source source = Source.read(engine, definition, files, options.text());
-            List<LocalFile> written =
-                    new FileWriter(engine, definition, FileWriter.DEFAULT_FILE_BYTES).write(source.select());
+            FileWriter writer = new FileWriter(engine, definition, FileWriter.DEFAULT_FILE_BYTES);
+            List<LocalFile> written = new ArrayList<>();
+            List<Path> foreign = existing == null ? files : copyOwn(engine, existing, files, writer, written);
+            Source source = Source.read(engine, definition, foreign, options.text());
+            if (!foreign.isEmpty()) {
+                written.addAll(writer.write(source.select()));
+            }
             if (existing == null && !create(definition)) {
                 return copy(files);
             }
@@ -77,6 +82,23 @@ public final class Append {
                     source.absences().byColumn(),
                     false);
         }
+    }
+
+    /** Adds copies of those that are the table's own files to {@code written}, and returns the others. */
+    private List<Path> copyOwn(
+            Engine engine, TableInfo info, List<Path> files, FileWriter writer, List<LocalFile> written) {
+        OwnFiles own = new OwnFiles(table, info);
+        List<DataFile> entries = new ArrayList<>();
+        List<Path> foreign = new ArrayList<>();
+        files.forEach(file -> own.entryOf(file).ifPresentOrElse(entries::add, () -> foreign.add(file)));
+        own.requireForeign(engine, foreign);
+        for (List<DataFile> some : TableFolder.batches(entries)) {
+            TableFolder folder = new TableFolder(info.location());
+            List<LocalFile> batch = folder.fetch(some, engine.scratch());
+            written.addAll(writer.rewrite(batch, 0, rows -> rows));
+            folder.release(batch);
+        }
+        return foreign;
     }
 
     /** Commits Parquet files that lie under the table's folder as they are. Each is a local path or an S3 URL. */

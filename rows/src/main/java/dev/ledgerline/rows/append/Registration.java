@@ -126,7 +126,7 @@ final class Registration {
             Field column = table.schema().stream()
                     .filter(candidate -> candidate.physicalName().equals(stored.name()))
                     .findFirst()
-                    .orElseThrow(() -> refusal(path, "has a column '" + stored.name() + "', which the table lacks."));
+                    .orElseThrow(() -> refusal(path, unknown(stored.name())));
             DataType expected = Types.physical(column.type());
             if (!stored.type().equals(expected) || stored.nonstandardType().isPresent()) {
                 throw refusal(path, "does not store the column '%s' as a %s.".formatted(column.name(), expected));
@@ -140,6 +140,13 @@ final class Registration {
             throw refusal(path, "carries the Parquet field ids of another table, by which Iceberg would misread it.");
         }
         return present;
+    }
+
+    private String unknown(String name) {
+        String reason = table.column(name)
+                .map(column -> "stores under the name '" + column.physicalName() + "'")
+                .orElse("lacks");
+        return "has a column '%s', which the table %s.".formatted(name, reason);
     }
 
     private void requireValues(FileStatistics statistics, String path) {

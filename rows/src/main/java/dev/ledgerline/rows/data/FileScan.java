@@ -37,7 +37,8 @@ public final class FileScan {
 
     /** What to do about a data file that cannot be read as its table's rows. */
     public static final String REMEDY =
-            "Append a corrected copy of the file, and if the table lists this one, remove it with 'ledgerline commit'.";
+            "Append a corrected copy of the file, with the partition columns and the names that the table shows, and if"
+                    + " the table lists this one, remove it with 'ledgerline commit'.";
 
     private final Engine engine;
     private final TableDefinition table;

@@ -21,6 +21,11 @@ record ResultType(String name) {
         return name.matches("U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|FLOAT|DOUBLE|DECIMAL\\([\\d, ]*\\)");
     }
 
+    /** Whether a value may be spelled as no text at all, or as any word. */
+    boolean isText() {
+        return !isNumber() && !name.matches("(?s)\"?NULL\"?|BOOLEAN|DATE|TIME.*|(STRUCT|MAP)\\(.*|.*]");
+    }
+
     private boolean isFloating() {
         return name.equals("FLOAT") || name.equals("DOUBLE");
     }

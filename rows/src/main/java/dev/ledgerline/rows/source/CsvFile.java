@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -35,6 +36,9 @@ final class CsvFile extends TextFile {
     private final Function<String, Optional<Field>> find;
     private @Nullable CsvLayout layout;
 
+    /** Whether the last reading found titles and no separator in any, so that the first may name the only column. */
+    boolean mayBeOneColumn;
+
     /**
      * Reads nothing yet.
      *
@@ -52,24 +56,55 @@ final class CsvFile extends TextFile {
         Cells.Blank blank = quotesItsHeader(layout) ? Cells.Blank.NULL : Cells.Blank.EMPTY;
         line = 1;
         List<@Nullable String> row = new ArrayList<>();
-        try (JsonParser parser = open(layout.separator(), true, layout.isPadded())) {
+        try (JsonParser parser = open(layout.separator(), true, layout.isPadded());
+                RawLines raw = new RawLines(open(layout.separator(), false, false))) {
             CsvHeader header = new CsvHeader(layout.header(), find, options);
             titleRows = 0;
+            skippedRows = 0;
+            int loneTitles = 0;
             for (int above = 0; above < layout.headerRow(); above++) {
                 nextRow(parser, row);
                 header.requireTitle(row);
                 titleRows += CsvLayout.filled(row) > 0 ? 1 : 0;
+                loneTitles += row.size() == 1 ? (int) CsvLayout.filled(row) : 0;
             }
+            mayBeOneColumn = titleRows > 0 && loneTitles == titleRows;
             nextRow(parser, row);
             List<@Nullable String> names = new ArrayList<>(row);
             int[] columns = columns(names, cells);
+            boolean isHeaderBare = raw.at(line).stream().noneMatch(CsvFile::isQuoted);
             while (nextRow(parser, row)) {
-                if (!isEmpty(row, columns.length) && !header.isRepeatedBy(row, names)) {
+                boolean isData = isEmpty(row, columns.length)
+                        ? isHeaderBare && hasQuotedBlank(row, columns.length, raw)
+                        : (isHeaderBare && header.mayBeRepeatedBy(row) && isSetApart(row, raw))
+                                || !header.isRepeatedBy(row, names);
+                if (isData) {
                     requireNoSwallowedRow(row, layout.separator());
                     pass(row, columns, blank, cells);
+                } else if (row.size() > 1 || columns.length == 1) {
+                    skippedRows++;
                 }
             }
         }
+    }
+
+    /** A spreadsheet quotes nothing in its empty rows, unless it quotes its header too. */
+    private boolean hasQuotedBlank(List<@Nullable String> row, int width, RawLines raw) throws IOException {
+        return row.size() == width
+                && row.stream().anyMatch(Objects::nonNull)
+                && raw.at(line).stream().anyMatch(CsvFile::isQuoted);
+    }
+
+    /** {@code query} quotes the first field alone, without need, of a row that would pass for its header. */
+    private boolean isSetApart(List<@Nullable String> row, RawLines raw) throws IOException {
+        List<String> fields = raw.at(line);
+        return fields.size() > 1
+                && fields.get(0).equals('"' + row.get(0) + '"')
+                && fields.stream().skip(1).noneMatch(CsvFile::isQuoted);
+    }
+
+    private static boolean isQuoted(String rawField) {
+        return rawField.strip().startsWith("\"");
     }
 
     /** Many writers of tabs and bars quote nothing, so two stray quotes would make one cell of all between them. */
@@ -127,8 +162,7 @@ final class CsvFile extends TextFile {
     private boolean quotesItsHeader(CsvLayout layout) {
         List<List<@Nullable String>> raw = sample(layout.separator(), false, layout.headerRow() + 1);
         return raw.size() > layout.headerRow()
-                && raw.get(layout.headerRow()).stream()
-                        .allMatch(name -> name != null && name.strip().startsWith("\""));
+                && raw.get(layout.headerRow()).stream().allMatch(name -> name != null && isQuoted(name));
     }
 
     private JsonParser open(char separator, boolean quoting, boolean trimming) throws IOException {

@@ -70,6 +70,11 @@ final class CsvHeader {
         return filled > 1 || named == 1 || ++loneTitles > MOST_LONE_TITLES;
     }
 
+    /** A quick test that nearly all data fails. */
+    boolean mayBeRepeatedBy(List<@Nullable String> row) {
+        return nameSet.contains(nameOf(row.get(0))) && nameSet.containsAll(namesIn(row));
+    }
+
     /**
      * Whether a row repeats the header, as in files that were joined end to end. Each of those may have its mark.
      *

@@ -35,6 +35,9 @@ final class SchemaGuess implements Cells {
         SchemaGuess schema = new SchemaGuess(first);
         first.read(schema);
         List<String> names = List.copyOf(schema.names);
+        if (first instanceof CsvFile csv && csv.mayBeOneColumn) {
+            schema.requireEvidentHeader(chosen);
+        }
         for (TextFile later : files.subList(1, files.size())) {
             schema.file = later;
             later.read(schema);
@@ -70,6 +73,25 @@ final class SchemaGuess implements Cells {
                             + " Or create the table first, as a nested type requires.");
         }
         return columns;
+    }
+
+    /** A header shows in a name above numbers or dates, or in the user's naming one of its columns. */
+    private void requireEvidentHeader(Map<String, DataType> chosen) {
+        if (names.stream().anyMatch(chosen::containsKey)) {
+            return;
+        }
+        for (int i = 0; i < names.size(); i++) {
+            DataType type = guesses.get(i).type();
+            if (type != null
+                    && type != DataType.Primitive.STRING
+                    && !names.get(i).matches("(?i)true|false")) {
+                return;
+            }
+        }
+        throw LedgerlineException.badRequest(
+                ("%s: the first line may be a title above the columns '%s', or the name of the only column. If it is a"
+                                + " title, remove it or pass %s. If it is a name, quote the values, or create the table first.")
+                        .formatted(file.path, String.join("', '", names), typeOption(names.get(0))));
     }
 
     private LedgerlineException refusal(String name, BadValue complaint) {

@@ -117,6 +117,13 @@ public record Source(String select, List<Field> columns, Absences absences) {
         return columns;
     }
 
+    /** The columns of a Parquet file. A text file has none. */
+    public static List<Field> storedColumns(Engine engine, Path file) {
+        return formatOf(file) == Format.PARQUET
+                ? ParquetLoader.open(engine, List.of(file)).get(0).schema().fields()
+                : List.of();
+    }
+
     /** The column that a user named, in any letter case. */
     public static Field column(TableDefinition table, String name) {
         return find(table, name)

@@ -36,6 +36,9 @@ abstract class TextFile {
     /** How many rows with text the last reading passed over as titles. */
     int titleRows;
 
+    /** How many empty rows and repeats of the header it passed over. Blank lines count only where they could be rows. */
+    long skippedRows;
+
     TextFile(Path path, TextOptions options) {
         this.path = path;
         this.options = options;

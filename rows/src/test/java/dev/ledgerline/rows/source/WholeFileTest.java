@@ -7,7 +7,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.rows.duck.Engine;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -16,6 +20,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -116,6 +122,54 @@ class WholeFileTest {
                 .singleElement()
                 .asString()
                 .contains("Dear Sir,\n\tthanks");
+    }
+
+    @Test
+    @KnownBug("stray-quotes-between-tabs")
+    void strayQuotesInTheLastColumnJoinNoRows() throws IOException {
+        Path file = file("a→b~1→\"Big~→nut~→7\"");
+        try {
+            assertThat(read("a long; b string", file, TextOptions.DEFAULTS)).hasSize(3);
+        } catch (LedgerlineException refusal) {
+            assertThat(refusal).hasMessageContaining("quotation mark");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"email~a@x;b@x~c@x;d@x", "name~~Doe, Jane~Roe, Ann", "tags~red~a|b~c|d", "x~A;true~B;false"})
+    void aNewTablesOnlyColumnIsNotTakenForATitle(String text) {
+        assertThatThrownBy(() -> namesIn(text, Map.of())).hasMessageContaining("or the name of the only column");
+    }
+
+    @Test
+    void aNewTablesTitleIsSkippedWhereTheHeaderIsEvident() throws IOException {
+        assertThat(namesIn("Shipments~a;b~x;1", Map.of())).containsExactly("a", "b");
+        assertThat(namesIn("Shipments;~a;b~x;y", Map.of())).containsExactly("a", "b");
+        assertThat(namesIn("Shipments~a;b~x;y", Map.of("a", Primitive.STRING))).containsExactly("a", "b");
+        assertThat(read("email string", file("email~a@x;b@x~c@x;d@x"), TextOptions.DEFAULTS))
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a,b~1,x~,~~ , ~a,b~2,y~~      | 3
+            "a","b"~1,x~"",""~"a","b"~2,y | 2
+            a,b~1,x~"a","b"~2,y           | 1
+            "a",b~1,x~"a",b~2,y           | 1
+            a~1~~2                        | 1
+            """)
+    void skippedRowsThatCouldBeDataAreCounted(String text, long skipped) throws IOException {
+        CsvFile file = new CsvFile(file(text), TextOptions.DEFAULTS, name -> Optional.empty());
+
+        assertThat(SchemaGuess.of(List.of(file), Map.of()).get(0).type()).isEqualTo(Primitive.LONG);
+        assertThat(file.skippedRows).isEqualTo(skipped);
+    }
+
+    private List<String> namesIn(String text, Map<String, DataType> types) throws IOException {
+        return Source.schemaOf(engine, List.of(file(text)), TextOptions.DEFAULTS, types).stream()
+                .map(Field::name)
+                .toList();
     }
 
     private static void gzip(String text, ByteArrayOutputStream into) throws IOException {

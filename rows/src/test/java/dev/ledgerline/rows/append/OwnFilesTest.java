@@ -1,0 +1,99 @@
+package dev.ledgerline.rows.append;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
+import dev.ledgerline.rows.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The table's column price was renamed to old, and its name was used again. Its file lacks the partition column. */
+class OwnFilesTest {
+    private static final String PATH = "any folder/a.parquet";
+
+    @TempDir
+    private Path folder;
+
+    private TestCluster cluster;
+    private Path file;
+
+    @BeforeEach
+    void createTable() {
+        cluster = new TestCluster(folder);
+        List<Field> columns = List.of(mapped("day", "day", 1), mapped("old", "price", 2), mapped("price", "col-3", 3));
+        cluster.client.create("t", TableDefinition.of(columns, List.of("day")));
+        file = Path.of(cluster.putParquet("t", PATH, "SELECT 250 AS price"));
+        DataFile entry = DataFile.of(PATH, file.toFile().length()).withPartitionValues(Map.of("day", "7"));
+        cluster.client.table("t").commit(Actions.of(List.of(entry), List.of()));
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void copyingAFilesRowsAndRemovingItChangesNoRow() {
+        append(file);
+        remove();
+
+        assertThat(cluster.select("FROM t")).containsExactly("(7, 250, NULL)");
+    }
+
+    @Test
+    void otherInputBesideItGoesByTheNamesThatTheTableShows() throws IOException {
+        Path other = Files.move(
+                Path.of(cluster.putParquet("t", "b.parquet", "SELECT 8 AS day, 3 AS price")),
+                folder.resolve("a.parquet"));
+
+        append(Files.createSymbolicLink(folder.resolve("link"), file), other, cluster.file("day,price\n9,4\n"));
+        remove();
+
+        assertThat(cluster.select("FROM t")).containsExactly("(7, 250, NULL)", "(8, NULL, 3)", "(9, NULL, 4)");
+    }
+
+    @Test
+    void aCopyOrARemovedFileIsNotReadByTheWrongNames() throws IOException {
+        Path copy = Files.copy(file, folder.resolve("a.parquet"));
+        assertThatThrownBy(() -> append(copy)).hasMessageContaining("a copy of the table's file " + file);
+
+        remove();
+        assertThatThrownBy(() -> append(file)).hasMessageContaining("first restore a version that lists it");
+    }
+
+    @Test
+    void aFileThatCannotBeRegisteredForItsNamesCanBeAppended() {
+        String added = cluster.putParquet("t", "c.parquet", "SELECT 8 AS day, 3 AS old, 4 AS price");
+
+        assertThatThrownBy(() -> cluster.rows.register("t", List.of(added), AppendOptions.DEFAULTS))
+                .hasMessageContaining("'old', which the table stores under the name 'price'. Append it without");
+        append(Path.of(added));
+
+        assertThat(cluster.select("FROM t WHERE day = 8")).containsExactly("(8, 3, 4)");
+    }
+
+    private void append(Path... files) {
+        cluster.rows.append("t", List.of(files), AppendOptions.DEFAULTS);
+    }
+
+    private void remove() {
+        cluster.client.table("t").commit(Actions.of(List.of(), List.of(PATH)));
+    }
+
+    private static Field mapped(String name, String physical, int id) {
+        return new Field(
+                name, Primitive.INTEGER, true, Map.of(Field.PHYSICAL_NAME_KEY, physical, Field.FIELD_ID_KEY, id));
+    }
+}
