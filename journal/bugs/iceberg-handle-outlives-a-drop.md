@@ -1,21 +1,26 @@
-# An Iceberg table that was loaded before a drop reads the next table of its name
+# A loaded Iceberg table read later versions, and the next table of its name
 
-Fixed for Java clients, and open for PyIceberg.
+Fixed, unless the same catalog object has loaded the name again. Breaks E9.
 
-**Found by** the author of the catalog's checks, by reading.
+**Found by** the independent test of the connectors.
 
-**How it showed.** A scan through the old handle gave the new table's rows.
+**How it showed.** A PyIceberg table at snapshot 1 gave the rows of version 2. After a drop it gave the new table's rows,
+even with `snapshot_id`.
 
-**Cause.** A request for a plan names the table and a version, but no table id.
+**Cause.** A request for a plan has the table's name, perhaps a version, and no table id.
 
-**Fix.** For Java clients, the id of the partition spec is derived from the table's id. They refuse a file whose spec they
-do not know. A plan without files still passes.
+**Fix.** A load sets a cookie with the table's id and version, for that table's path. A plan without a snapshot is made at
+that version, and one for another table is refused. For Java clients the id of the partition spec is also derived from the
+table's id, and they refuse a file whose spec they do not know.
 
-**Test.** `StockSparkTest.aTableThatWasLoadedBeforeADropDoesNotReadTheNextOfItsName`. Its twin in `test_pyiceberg.py` is
-expected to fail.
+**Test.** `aTableIsReadAtTheVersionThatWasLoaded` and `aTableThatWasLoadedBeforeADropDoesNotReadTheNextOfItsName` in
+`StockSparkTest`, and their twins in `test_pyiceberg.py`.
+`test_an_old_table_is_refused_even_after_its_catalog_has_loaded_the_new_one` is expected to fail.
 
-**Cost.** A Java client's scan fails if the table was loaded from an earlier release, until it is loaded again. The metadata
-file that Spark's executors open has a new name.
+**Cost.** A handle sees new commits only after `refresh()`, as on Iceberg's own tables. A Java client's scan fails if the
+table was loaded from an earlier release, until it is loaded again. The metadata file that Spark's executors open has a
+new name.
 
-**Why the rest is open.** By its source, PyIceberg takes an unknown spec for none and reads on. A snapshot id could carry the
-table's id, but it is documented to be the version.
+**Why the rest is open.** Cookies belong to the catalog object, so an older handle sends the same bytes as the one that was
+loaded last, and reads that one's version. A proxy that drops cookies or changes the path leaves the newest version. By its
+source, PyIceberg takes an unknown spec for none and reads on.

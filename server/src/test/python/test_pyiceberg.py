@@ -243,16 +243,38 @@ class PyIcebergTest(unittest.TestCase):
 
         self.assertRaisesRegex(BadRequestError, "without statistics", table.load().scan().to_arrow)
 
-    @unittest.expectedFailure  # journal/bugs/iceberg-handle-outlives-a-drop.md
+    def test_a_table_is_read_at_the_version_that_was_loaded(self) -> None:
+        table = Fixture({"id": "long"}, [])
+        table.add(pa.table({"id": [1]}))
+        loaded = table.load()
+        for rows in (1, 2, 3):
+            table.add(pa.table({"id": [2]}))
+
+            self.assertEqual(loaded.scan().count(), rows)
+            self.assertEqual(loaded.refresh().scan().count(), rows + 1)
+
     def test_a_table_that_was_loaded_before_a_drop_does_not_read_the_next_of_its_name(self) -> None:
+        loaded = self.load_and_replace()
+
+        self.assertRaisesRegex(BadRequestError, "Load it again", loaded.scan().to_arrow)
+        self.assertRaisesRegex(BadRequestError, "Load it again", loaded.scan(snapshot_id=1).to_arrow)
+        self.assertEqual(loaded.catalog.load_table(loaded.name()).scan().to_arrow().to_pylist(), [{"id": 2}])
+
+    @unittest.expectedFailure  # journal/bugs/iceberg-handle-outlives-a-drop.md
+    def test_an_old_table_is_refused_even_after_its_catalog_has_loaded_the_new_one(self) -> None:
+        loaded = self.load_and_replace()
+        loaded.catalog.load_table(loaded.name())
+
+        self.assertRaises(BadRequestError, loaded.scan().to_arrow)
+
+    def load_and_replace(self) -> Table:
         table = Fixture({"id": "long"}, [])
         table.add(pa.table({"id": [1]}))
         loaded = table.load()
         urllib.request.urlopen(urllib.request.Request(f"{COORDINATOR}/v1/tables/{table.name}", method="DELETE")).close()
         call("PUT", table.name, {"schema": [{"name": "id", "type": "long"}]})
         table.add(pa.table({"id": [2]}))
-
-        self.assertRaises(BadRequestError, loaded.scan().to_arrow)
+        return loaded
 
     def test_structs_and_columns_in_another_order_are_read_by_name(self) -> None:
         box = {"type": "struct", "fields": [{"name": "w", "type": "long"}]}

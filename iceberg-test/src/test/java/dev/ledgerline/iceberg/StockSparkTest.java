@@ -582,8 +582,20 @@ class StockSparkTest {
         client.table("reborn").drop();
         append("reborn", parquet("SELECT 2L AS a"));
 
-        assertThatThrownBy(() -> read(IcebergGenerics.read(loaded), "a")).hasStackTraceContaining("spec");
+        assertThatThrownBy(() -> read(IcebergGenerics.read(loaded), "a")).hasStackTraceContaining("Load it again");
         assertThat(same("SELECT * FROM reborn")).containsExactly("[2]");
+        assertThatThrownBy(() -> read(IcebergGenerics.read(loaded), "a")).hasStackTraceContaining("partition spec");
+    }
+
+    @Test
+    void aTableIsReadAtTheVersionThatWasLoaded() throws Exception {
+        append("held", parquet("SELECT 1L AS a"));
+        Table loaded = load("held");
+        append("held", parquet("SELECT 2L AS a"));
+
+        assertThat(read(IcebergGenerics.read(loaded), "a")).containsExactly("[1]");
+        loaded.refresh();
+        assertThat(read(IcebergGenerics.read(loaded), "a")).containsExactly("[1]", "[2]");
     }
 
     @Test

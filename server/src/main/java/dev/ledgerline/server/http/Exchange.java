@@ -21,6 +21,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.eclipse.jetty.http.HttpCookie;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.EndPoint;
@@ -206,6 +207,14 @@ public final class Exchange implements Caller {
 
     public void setHeader(String name, Object value) {
         response.getHeaders().put(name, value.toString());
+    }
+
+    public List<HttpCookie> cookies() {
+        return Request.getCookies(request);
+    }
+
+    public void addCookie(HttpCookie cookie) {
+        Response.addCookie(response, cookie);
     }
 
     /** Sets a header of a successful reply, to a value that is known only by then. */

@@ -108,6 +108,7 @@ public final class IcebergCatalog {
         exchange.runIn(lanes.tasks(), () -> {
             Table table = name.open(ledger, exchange);
             TableInfo info = table.describe(name.at());
+            LoadedVersion.remember(exchange, ROOT + "/v1" + TABLES.replace("{namespace}", NAMESPACE), info);
             boolean forPyIceberg = Reader.isPyIceberg(exchange);
             ListingReply.sendUnframed(
                     exchange,

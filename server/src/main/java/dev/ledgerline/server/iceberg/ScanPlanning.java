@@ -68,8 +68,9 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
             TableInfo newest = table.describe(At.newest());
             Reader reader = Reader.of(exchange, request);
             String columns = PlanTask.spell(SelectedColumns.of(request.path("select"), newest.schema(), reader));
+            At loaded = LoadedVersion.of(exchange, newest).orElse(name.at());
             List<PlanTask> pages =
-                    table.reading(snapshotOf(request, name), view -> pages(view, filter, columns, reader));
+                    table.reading(snapshotOf(request, loaded), view -> pages(view, filter, columns, reader));
             String planId = UUID.randomUUID().toString();
             if (pages.size() == 1) {
                 send(exchange, table, newest, pages.get(0), "\"status\":\"completed\",\"plan-id\":\"" + planId + "\",");
@@ -92,13 +93,13 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
         });
     }
 
-    private static At snapshotOf(JsonNode request, TableName name) {
+    private static At snapshotOf(JsonNode request, At loaded) {
         if (request.hasNonNull("start-snapshot-id") || request.hasNonNull("end-snapshot-id")) {
             throw LedgerlineException.badRequest(
                     "Incremental scans are not supported here. /v1/tables/{table}/changes lists what changed.");
         }
         if (!request.hasNonNull("snapshot-id")) {
-            return name.at();
+            return loaded;
         }
         if (!request.get("snapshot-id").isIntegralNumber()) {
             throw LedgerlineException.badRequest("\"snapshot-id\" must be a version number.");

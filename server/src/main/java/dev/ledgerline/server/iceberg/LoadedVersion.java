@@ -1,0 +1,57 @@
+package dev.ledgerline.server.iceberg;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.server.http.Exchange;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import org.eclipse.jetty.http.HttpCookie;
+
+/**
+ * The table and the version that a client loaded last under a name. A request for a plan need name neither, but clients
+ * return cookies. Each version has a cookie of its own, so the later of two loads counts whichever reply comes last.
+ */
+final class LoadedVersion {
+    private static final String PREFIX = "ledgerline-version-";
+
+    private LoadedVersion() {}
+
+    /** @param tables the path below which the request names the table */
+    static void remember(Exchange exchange, String tables, TableInfo loaded) {
+        String path = tables + "/" + URLEncoder.encode(exchange.table(), StandardCharsets.UTF_8);
+        String name = PREFIX + loaded.version();
+        for (HttpCookie earlier : sent(exchange)) {
+            if (!earlier.getName().equals(name)) {
+                exchange.addCookie(HttpCookie.build(earlier.getName(), "")
+                        .path(path)
+                        .maxAge(0)
+                        .build());
+            }
+        }
+        exchange.addCookie(HttpCookie.build(name, loaded.id()).path(path).build());
+    }
+
+    /** Empty for a client that keeps no cookies. Refuses one that has loaded only an earlier table of the name. */
+    static Optional<At> of(Exchange exchange, TableInfo table) {
+        List<HttpCookie> sent = sent(exchange);
+        Optional<At> loaded = sent.stream()
+                .filter(cookie -> cookie.getValue().equals(table.id()))
+                .map(cookie -> Long.parseLong(cookie.getName().substring(PREFIX.length())))
+                .max(Long::compare)
+                .map(At::version);
+        if (loaded.isEmpty() && !sent.isEmpty()) {
+            throw LedgerlineException.badRequest("The table '" + exchange.table()
+                    + "' has been dropped and created anew since it was loaded. Load it again.");
+        }
+        return loaded;
+    }
+
+    private static List<HttpCookie> sent(Exchange exchange) {
+        return exchange.cookies().stream()
+                .filter(cookie -> cookie.getName().matches(PREFIX + "\\d{1,18}"))
+                .toList();
+    }
+}
