@@ -78,7 +78,7 @@ public final class Coordinator implements AutoCloseable {
         Store store = Stores.openChecked(config.store(), resources);
         ledger = own(new Ledger(store, resources, own(new HttpPeers(url, tokens, tls, admission.threads()))));
 
-        watch = new VersionWatch(ledger, admission.reads());
+        watch = own(new VersionWatch(ledger, admission.reads()));
 
         Vitals vitals = new Vitals(resources, admission, listener::connections);
         Monitor monitor = new Monitor(requests, vitals, ledger, url, store.location());
