@@ -2,22 +2,81 @@ package dev.ledgerline.core.io;
 
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
+import java.time.Duration;
 import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the calls in flight. A class may begin one only while fewer than its limit are under way, so the top of the
  * range is reserved for the log, and the middle for the foreground. Waiting calls go by class, then by arrival.
- * Thread-safe.
+ *
+ * <p>A store may hang for some tables only. So a table's log holds at most a multiple of what is free, tables whose logs
+ * are silent stay out of the top of the range, and the classes of the other tables divide what those leave. The last
+ * place is for calls outside all tables, which tell whether the store as a whole is lost. Thread-safe.
  */
 final class Connections {
-    private record Waiter(IoClass ioClass, long arrival, Semaphore granted) {}
+    private static final int LOG_CALLS_PER_FREE = 4;
+    private static final long SILENCE_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** The calls of one table. It is kept while any is in flight or waiting. */
+    private static final class Share {
+        final String table;
+        int calls;
+        int held;
+        int heldByLog;
+        @Nullable
+        Long unansweredSinceNanos;
+
+        Share(String table) {
+            this.table = table;
+        }
+
+        boolean isSilent(long nowNanos) {
+            return !table.isEmpty() && unansweredSinceNanos != null && nowNanos - unansweredSinceNanos > SILENCE_NANOS;
+        }
+    }
+
+    /** One call's place, or its claim to one. */
+    final class Place {
+        private final Share share;
+        private final IoClass ioClass;
+        private final long arrival = arrivals++;
+        private final Semaphore granted = new Semaphore(0);
+
+        private Place(String table, IoClass ioClass) {
+            this.share = shares.computeIfAbsent(table, Share::new);
+            this.ioClass = ioClass;
+            share.calls++;
+        }
+
+        /** @param answered whether the store gave an answer */
+        void release(boolean answered) {
+            synchronized (Connections.this) {
+                inFlight--;
+                share.held--;
+                if (ioClass == IoClass.LOG) {
+                    share.heldByLog--;
+                    if (answered) {
+                        share.unansweredSinceNanos = share.heldByLog == 0 ? null : platform.nanoTime();
+                    }
+                }
+                forget(this);
+                grant();
+            }
+        }
+    }
 
     private final Platform platform;
     private final int most;
-    private final PriorityQueue<Waiter> waiting =
-            new PriorityQueue<>(Comparator.comparing(Waiter::ioClass).thenComparingLong(Waiter::arrival));
+    private final Map<String, Share> shares = new HashMap<>();
+    private final NavigableSet<Place> waiting = new TreeSet<>(
+            Comparator.<Place, IoClass>comparing(place -> place.ioClass).thenComparingLong(place -> place.arrival));
     private int inFlight;
     private long arrivals;
 
@@ -30,49 +89,89 @@ final class Connections {
         return most;
     }
 
-    /** Waits for up to the class's deadline. */
-    void take(IoClass ioClass) {
-        Waiter waiter;
-        synchronized (this) {
-            if (tryTake(ioClass)) {
-                return;
-            }
-            waiter = new Waiter(ioClass, arrivals++, new Semaphore(0));
-            waiting.add(waiter);
-        }
-        if (!platform.acquire(waiter.granted, ioClass.deadline()) && withdraw(waiter)) {
+    /**
+     * Waits for up to the class's deadline.
+     *
+     * @param table empty for a call outside all tables
+     */
+    Place take(String table, IoClass ioClass) {
+        Place place = ask(table, ioClass);
+        if (!place.granted.tryAcquire() && !platform.acquire(place.granted, ioClass.deadline()) && withdraw(place)) {
             throw new NoAnswerException("too many other calls were waiting for the store");
         }
+        return place;
     }
 
-    /** Passes nobody of its own or a higher class, since those wait only while their limit is reached. */
-    synchronized boolean tryTake(IoClass ioClass) {
-        boolean free = inFlight < limitOf(ioClass);
-        inFlight += free ? 1 : 0;
-        return free;
-    }
-
-    synchronized void release() {
-        inFlight--;
-        if (!waiting.isEmpty() && tryTake(waiting.element().ioClass)) {
-            waiting.remove().granted.release();
-        }
+    /** Returns null instead of waiting. */
+    synchronized @Nullable Place tryTake(String table, IoClass ioClass) {
+        Place place = ask(table, ioClass);
+        return withdraw(place) ? null : place;
     }
 
     synchronized int waiting() {
         return waiting.size();
     }
 
-    /** Returns false if it has been given a connection meanwhile. */
-    private synchronized boolean withdraw(Waiter waiter) {
-        return waiting.remove(waiter);
+    private synchronized Place ask(String table, IoClass ioClass) {
+        Place place = new Place(table, ioClass);
+        waiting.add(place);
+        grant();
+        return place;
     }
 
-    private int limitOf(IoClass ioClass) {
-        return switch (ioClass) {
-            case LOG -> most;
-            case FOREGROUND -> most * 5 / 8;
-            case FILL_AHEAD, UPKEEP -> most * 3 / 8;
+    /** Returns false if it has been given a connection meanwhile. */
+    private synchronized boolean withdraw(Place place) {
+        boolean withdrawn = waiting.remove(place);
+        if (withdrawn) {
+            forget(place);
+        }
+        return withdrawn;
+    }
+
+    private void forget(Place place) {
+        if (--place.share.calls == 0) {
+            shares.remove(place.share.table);
+        }
+    }
+
+    private void grant() {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        long now = platform.nanoTime();
+        int heldBySilent = 0;
+        for (Share share : shares.values()) {
+            heldBySilent += share.isSilent(now) ? share.held : 0;
+        }
+        for (Iterator<Place> each = waiting.iterator(); each.hasNext() && inFlight < most; ) {
+            Place place = each.next();
+            Share share = place.share;
+            boolean isSilent = share.isSilent(now);
+            if (inFlight < (isSilent ? limitWhileSilent(place) : limitOf(place, heldBySilent))) {
+                each.remove();
+                inFlight++;
+                share.held++;
+                heldBySilent += isSilent ? 1 : 0;
+                if (place.ioClass == IoClass.LOG) {
+                    share.heldByLog++;
+                    share.unansweredSinceNanos = share.unansweredSinceNanos == null ? now : share.unansweredSinceNanos;
+                }
+                place.granted.release();
+            }
+        }
+    }
+
+    /** A table that has recovered finds that out by one call, which need not wait behind those of the others. */
+    private int limitWhileSilent(Place place) {
+        return Math.min(limitOf(place, 0), most * (place.share.heldByLog == 0 ? 7 : 6) / 8);
+    }
+
+    private int limitOf(Place place, int heldBySilent) {
+        int left = most - heldBySilent;
+        return switch (place.ioClass) {
+            case LOG -> place.share.table.isEmpty() ? most : most - 1 - place.share.heldByLog / LOG_CALLS_PER_FREE;
+            case FOREGROUND -> heldBySilent + left * 5 / 8;
+            case FILL_AHEAD, UPKEEP -> heldBySilent + left * 3 / 8;
         };
     }
 }

@@ -78,8 +78,12 @@ public final class IoScheduler {
         }
     }
 
-    /** Makes a call once, on this thread, when it is its turn. */
-    public <T> T once(long bytes, Supplier<T> call) {
+    /**
+     * Makes a call once, on this thread, when it is its turn.
+     *
+     * @param table whose share of the connections it takes; empty for a call outside all tables
+     */
+    public <T> T once(String table, long bytes, Supplier<T> call) {
         StoreWaits.announce();
         IoClass ioClass = IoClass.current();
         if (ioClass.isBackground() && bytes > SMALL_BYTES) {
@@ -87,11 +91,14 @@ public final class IoScheduler {
         } else {
             charge(bytes);
         }
-        begin(ioClass);
+        Connections.Place place = begin(table, ioClass);
+        boolean answered = false;
         try {
-            return call.get();
+            T answer = call.get();
+            answered = true;
+            return answer;
         } finally {
-            connections.release();
+            place.release(answered);
         }
     }
 
@@ -99,14 +106,14 @@ public final class IoScheduler {
      * Like {@link #once}, for a call that may run several times side by side, also after this returns. The first answer
      * counts. A failure of the store ({@code busy}) is no answer, and is thrown only if no copy has one.
      */
-    public <T> T hedged(Kind kind, long bytes, Supplier<T> call) {
+    public <T> T hedged(String table, Kind kind, long bytes, Supplier<T> call) {
         IoClass ioClass = IoClass.current();
         if (ioClass.isBackground() || bytes > LARGEST_HEDGED_BYTES) {
-            return once(bytes, call);
+            return once(table, bytes, call);
         }
         StoreWaits.announce();
-        begin(ioClass);
-        return Trace.get(Phase.STORE, new Race<>(ioClass, kind, bytes, call)::run);
+        Connections.Place place = begin(table, ioClass);
+        return Trace.get(Phase.STORE, () -> new Race<>(table, ioClass, kind, bytes, call).run(place));
     }
 
     /** Counts bytes whose number was not known before their call. */
@@ -138,15 +145,17 @@ public final class IoScheduler {
         return byteBudget.bytesPerSecond();
     }
 
-    private void begin(IoClass ioClass) {
-        Trace.run(Phase.STORE, () -> connections.take(ioClass));
+    private Connections.Place begin(String table, IoClass ioClass) {
+        Connections.Place place = Trace.get(Phase.STORE, () -> connections.take(table, ioClass));
         calls.increment();
+        return place;
     }
 
     private record Outcome<T>(Supplier<T> result, boolean isAnswer) {}
 
     /** The copies of one call. Each runs on a thread of its own, so that the caller can leave a stalled one behind. */
     private final class Race<T> {
+        private final String table;
         private final IoClass ioClass;
         private final long bytes;
         private final Supplier<T> call;
@@ -158,7 +167,8 @@ public final class IoScheduler {
         private int running;
         private int hedged;
 
-        Race(IoClass ioClass, Kind kind, long bytes, Supplier<T> call) {
+        Race(String table, IoClass ioClass, Kind kind, long bytes, Supplier<T> call) {
+            this.table = table;
             this.ioClass = ioClass;
             this.bytes = bytes;
             this.call = call;
@@ -167,11 +177,11 @@ public final class IoScheduler {
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
         }
 
-        T run() {
+        T run(Connections.Place first) {
             long startNanos = platform.nanoTime();
             // Slots are confirmed in order, so a commit waits for the slowest of several.
             long dueNanos = (isSlot ? latencies.slowNanos() : latencies.lateNanos()) + bytes * NANOS_PER_BYTE;
-            send();
+            send(first);
             while (true) {
                 long waitedNanos = platform.nanoTime() - startNanos;
                 boolean mayHedge =
@@ -191,23 +201,26 @@ public final class IoScheduler {
         }
 
         private void hedgeIfAffordable() {
-            if (budget.trySpend() && connections.tryTake(ioClass)) {
+            Connections.Place place = budget.trySpend() ? connections.tryTake(table, ioClass) : null;
+            if (place != null) {
                 hedged++;
                 hedges.increment();
-                send();
+                send(place);
             }
         }
 
         /** Takes over a connection from its caller. */
-        private void send() {
+        private void send(Connections.Place place) {
             running++;
-            platform.startAtOnce(() -> ioClass.run(this::attempt));
+            platform.startAtOnce(() -> ioClass.run(() -> attempt(place)));
         }
 
-        private void attempt() {
+        private void attempt(Connections.Place place) {
+            boolean answered = false;
             long startNanos = platform.nanoTime();
             try {
                 T answer = call.get();
+                answered = true;
                 answeredIn(platform.nanoTime() - startNanos);
                 outcomes.add(new Outcome<>(() -> answer, true));
             } catch (RuntimeException failure) {
@@ -217,7 +230,7 @@ public final class IoScheduler {
                 outcomes.add(new Outcome<>(() -> rethrow(fatal), true));
                 throw fatal;
             } finally {
-                connections.release();
+                place.release(answered);
                 ended.release();
             }
         }

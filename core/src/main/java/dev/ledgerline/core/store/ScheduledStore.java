@@ -113,7 +113,7 @@ final class ScheduledStore extends ForwardingStore {
 
     @Override
     public boolean delete(List<String> names) {
-        return once("", 0, () -> inner.delete(names));
+        return once(names.isEmpty() ? "" : names.get(0), 0, () -> inner.delete(names));
     }
 
     @Override
@@ -164,11 +164,16 @@ final class ScheduledStore extends ForwardingStore {
     }
 
     private <T> T once(String name, long bytes, Supplier<T> call) {
-        return answered(name, () -> scheduler.once(bytes, call));
+        return answered(name, () -> scheduler.once(tableOf(name), bytes, call));
     }
 
     private <T> T hedged(String name, Kind kind, long bytes, Supplier<T> call) {
-        return answered(name, () -> scheduler.hedged(kind, bytes, call));
+        return answered(name, () -> scheduler.hedged(tableOf(name), kind, bytes, call));
+    }
+
+    /** Each table has a folder at the top of the store. */
+    private static String tableOf(String name) {
+        return name.substring(0, Math.max(0, name.indexOf('/')));
     }
 
     private <T> T answered(String name, Supplier<T> call) {

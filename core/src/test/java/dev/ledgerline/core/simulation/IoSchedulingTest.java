@@ -2,8 +2,9 @@ package dev.ledgerline.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.io.IoScheduler.Kind;
+import dev.ledgerline.core.io.IoScheduler;
+import dev.ledgerline.core.io.NoAnswerException;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.StoreException;
@@ -15,6 +16,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The I/O scheduler against models of stores, in simulated time. */
 class IoSchedulingTest {
@@ -60,7 +63,7 @@ class IoSchedulingTest {
         run(() -> {
             for (IoClass ioClass : List.of(IoClass.UPKEEP, IoClass.FOREGROUND, IoClass.LOG)) {
                 for (int i = 0; i < (ioClass == IoClass.LOG ? 1 : 200); i++) {
-                    platform.start(() -> ioClass.run(() -> io.once(0, () -> begun.add(ioClass) && pass(1000))));
+                    platform.start(() -> ioClass.run(() -> io.once("t", 0, () -> begun.add(ioClass) && pass(1000))));
                 }
                 pass(1);
             }
@@ -70,6 +73,45 @@ class IoSchedulingTest {
         assertThat(begun).hasSize(401);
         assertThat(begun.indexOf(IoClass.LOG)).isEqualTo(80);
         assertThat(begun.subList(81, 241)).containsOnly(IoClass.FOREGROUND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 200, 0", "12, 16, 0", "100, 2, 20"})
+    void tablesWhoseStoreHangsLeaveConnectionsToTheOthers(int hungTables, int callsEach, int pauseMillis) {
+        run(() -> {
+            for (int i = 0; i < hungTables * callsEach; i++) {
+                String table = "hung" + i % hungTables;
+                platform.start(() -> hang(table));
+                pass(pauseMillis);
+            }
+            pass(600);
+            for (int round = 0; round < 100; round++) {
+                for (IoClass ioClass : List.of(IoClass.LOG, IoClass.FOREGROUND)) {
+                    for (String table : List.of("healthy", "")) {
+                        long startNanos = platform.nanoTime();
+                        ioClass.run(() -> io.once(table, 0, () -> pass(25)));
+                        waitsMillis.add((platform.nanoTime() - startNanos) / 1e6);
+                    }
+                }
+            }
+        });
+
+        assertThat(waitsMillis).hasSize(400);
+        assertThat(percentile(90)).isLessThan(30);
+        assertThat(percentile(100)).as("with the time that it takes to find a log silent").isLessThan(1000);
+    }
+
+    private void hang(String table) {
+        for (int attempt = 0; attempt < 5; attempt++) {
+            try {
+                IoClass.LOG.run(() -> io.hedged(table, Kind.READ, 0, () -> {
+                    pass(5000);
+                    throw new StoreException("Timed out.");
+                }));
+            } catch (StoreException | NoAnswerException expected) {
+                // Its clients try again.
+            }
+        }
     }
 
     @Test
@@ -102,7 +144,7 @@ class IoSchedulingTest {
             platform.start(() -> {
                 double start = nowMillis();
                 try {
-                    IoClass.LOG.run(() -> io.hedged(kind, 0, () -> pass(millis.getAsDouble())));
+                    IoClass.LOG.run(() -> io.hedged("t", kind, 0, () -> pass(millis.getAsDouble())));
                     waitsMillis.add(nowMillis() - start);
                 } catch (StoreException failed) {
                     // The test looks at what was sent.
@@ -117,7 +159,7 @@ class IoSchedulingTest {
         for (int i = 0; i < 12; i++) {
             platform.start(() -> IoClass.FILL_AHEAD.run(() -> {
                 pass(afterMillis);
-                while (io.once(1 << 20, () -> pass(millis.getAsDouble()))) {
+                while (io.once("t", 1 << 20, () -> pass(millis.getAsDouble()))) {
                     backgroundBytes += 1 << 20;
                 }
             }));

@@ -1,0 +1,18 @@
+# Hung tables took all of the store's connections
+
+Fixed. What remained of record/03.
+
+**Found by** the independent test of the core.
+
+**How it showed.** With 12 hung tables at 1 GiB, or one busy one at 256 MiB, `/health` was 503 for 4 s and a healthy table's commit got `outcome_unknown`.
+
+**Cause.** Connections were divided by class and not by table. A hung table holds 16 calls of the log's class and their hedges. The call that
+tells a lost store from a sick table found no place either.
+
+**Fix.** A table's log holds at most four times what is free. Tables whose logs have been silent for half a second stay out of the top
+quarter, but for one call each, and the classes of the other tables divide what they leave. The last place is for calls outside all tables.
+
+**Test.** `IoSchedulingTest.tablesWhoseStoreHangsLeaveConnectionsToTheOthers`.
+
+**Cost.** While the whole store is silent, a quarter fewer calls are in flight. Dozens of busy tables that begin to hang within the same half second can still take all
+places but the last, until their first calls time out. A table whose runs hang while its log answers has no share of its own.
