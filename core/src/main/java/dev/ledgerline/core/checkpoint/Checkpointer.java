@@ -87,8 +87,14 @@ public final class Checkpointer {
         return table.head().leads(state)
                 && (state.upkeep().hasDiverged()
                         || state.isCheckpointDue()
+                        || hasTooManySlots(state)
                         || !pipeline.isIdle()
                         || state.layout().tailBytes() > tailBytesForLargeCommits() / 2);
+    }
+
+    private static boolean hasTooManySlots(TableState state) {
+        Upkeep upkeep = state.upkeep();
+        return state.exists() && Roots.areFarApart(upkeep.checkpointVersion(), upkeep.checkpointSlot(), RootName.of(state));
     }
 
     /** Whether a commit of {@code inlineBytes} must be kept out of {@code draft} until checkpoints have caught up. */
@@ -278,6 +284,8 @@ public final class Checkpointer {
             pipeline.writeDue();
         } else if (head.upkeep().hasDiverged()) {
             repair();
+        } else if (!head.isCheckpointDue() && hasTooManySlots(head)) {
+            pipeline.write(head);
         } else if (!head.isCheckpointDue()) {
             // A fold that landed after a due version would take that checkpoint's inputs away.
             Adoption.submit(

@@ -86,7 +86,8 @@ public record Layout(
         return files.holds(id);
     }
 
-    private static long inlineBytes(RunRef run) {
+    /** The memory that a run takes for as long as it is named, apart from the cache. */
+    public static long inlineBytes(RunRef run) {
         return run.isInline() ? run.bytes() + OPENED_RUN_BYTES : 0;
     }
 

@@ -409,7 +409,7 @@ public final class Log {
     private Slot remember(Slot slot, byte[] bytes) {
         CacheKey key = new CacheKey(this, slot.number());
         // Decoded, and with its inline runs opened, a slot takes several times its stored size.
-        resources.cache().put(key, slot, 2048 + 3L * bytes.length + DefinitionSize.in(slot));
+        resources.cache().put(key, slot, 2048 + 3L * bytes.length + DefinitionSize.in(slot) + EpochsSize.in(slot));
         if (copies != null) {
             copies.offer(key, bytes);
         }

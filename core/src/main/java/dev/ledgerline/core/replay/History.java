@@ -1,12 +1,12 @@
 package dev.ledgerline.core.replay;
 
-import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.SlotReader;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.StateSize;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
@@ -85,18 +85,14 @@ public final class History {
         long replayBytes = REPLAY_BYTES
                 + (head.exists() && sinceNewestRoot > head.definition().checkpointInterval() ? LONGEST_TAIL_BYTES : 0);
         try (Allowance.Share share =
-                storage.resources().replays().take(cached == null ? replayBytes : bytesOf(cached))) {
-            TableState state =
-                    cached != null ? cached : cache.get(key, () -> replayPast(head, version, found), History::bytesOf);
-            share.keep(bytesOf(state));
+                storage.resources().replays().take(cached == null ? replayBytes : StateSize.of(cached))) {
+            if (cached != null) {
+                return work.apply(cached);
+            }
+            TableState state = cache.get(key, () -> replayPast(head, version, found), StateSize::of);
+            share.keep(StateSize.of(state));
             return work.apply(state);
         }
-    }
-
-    private static long bytesOf(TableState state) {
-        return state.layout().tailBytes()
-                + 4096L * state.files().runs().size()
-                + (state.identity() == null ? 0 : DefinitionSize.of(state.definition()));
     }
 
     /**

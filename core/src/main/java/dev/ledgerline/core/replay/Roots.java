@@ -7,6 +7,7 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Origin;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.StateSize;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Upkeep;
 import dev.ledgerline.core.store.CorruptException;
@@ -29,6 +30,9 @@ public final class Roots {
 
     /** Enough to reach from the next regular root back past a few that were asked for by hand. */
     private static final int NEIGHBOURS_LISTED = 8;
+
+    /** Refusals and upkeep take slots but make no version, so versions alone would not bound a replay. */
+    private static final int MAX_SLOTS_BEYOND_VERSIONS = 1000;
 
     private final Store store;
     private final @Nullable RecentObjects recent;
@@ -99,7 +103,7 @@ public final class Roots {
             throw new CorruptException(name.objectName(), "it belongs to an earlier table whose folder was removed");
         }
         long definitionBytes = root.identity() == null ? 0 : DefinitionSize.of(root.definition());
-        cache.put(new CacheKey(this, name), root, 6L * bytes.length + definitionBytes);
+        cache.put(new CacheKey(this, name), root, Math.max(6L * bytes.length, StateSize.ofChangingParts(root)) + definitionBytes);
         return root;
     }
 
@@ -152,11 +156,18 @@ public final class Roots {
         RootName newest = newestOf(head);
         RootName before = newest != null && newest.version() <= version ? newest : noted(head, regular);
         RootName after = noted(head, regular + interval);
-        Neighbours near = before == null
+        RootName end = after == null ? RootName.of(head) : after;
+        // Notes are found only for regular versions, and a long stretch of the log has other roots too.
+        Neighbours near = before == null || (!before.equals(newest) && areFarApart(before.version(), before.slot(), end))
                 ? listAround(head, version, regular + interval)
-                : new Neighbours(before, after == null ? RootName.of(head) : after);
+                : new Neighbours(before, end);
         long slot = near.before == null ? 0 : near.before.slot();
         return slot >= head.upkeep().cleanup().floorSlot() && slot <= head.slot() ? near : null;
+    }
+
+    /** Whether so many slots that made no version lie before {@code later} that a root is due among them. */
+    public static boolean areFarApart(long version, long slot, RootName later) {
+        return later.slot() - slot > later.version() - version + MAX_SLOTS_BEYOND_VERSIONS;
     }
 
     private Neighbours listAround(TableState head, long version, long nextRegular) {

@@ -40,6 +40,22 @@ class OlderVersionsTest {
         }
     }
 
+    @Test
+    void anOlderVersionIsCountedWithItsEpochs() {
+        int apps = 500;
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node node = cluster.start();
+            for (int i = 0; i <= apps; i++) {
+                node.table().commitLines(new byte[0], 0, CommitOptions.NONE.withEpoch("writer-" + i, 1000));
+                node.ledger.checkpointDue();
+            }
+            Allowance replays = node.resources.resources().replays();
+
+            assertThat(node.table().<Long>reading(At.version(apps), view -> replays.usedBytes()))
+                    .isGreaterThan(100L * apps);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aLateFenceInAFreedSlotFailsAReplayInsteadOfChangingItsFiles(int freedVersion) {

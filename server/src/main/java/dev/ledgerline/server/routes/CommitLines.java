@@ -6,8 +6,10 @@ import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.PathRules;
 import dev.ledgerline.core.action.RowSizes;
-import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.log.Layout;
+import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.Staging;
@@ -20,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -48,6 +51,9 @@ final class CommitLines implements Listing.Source {
     private final MemoryBudget budget;
     private final Staging staging;
 
+    /** For the commits that were last fetched. */
+    private final Loan fetched;
+
     private @Nullable Columns columns;
     private long version;
     private int nextRow;
@@ -66,6 +72,7 @@ final class CommitLines implements Listing.Source {
     private CommitLines(Resources resources, Table table, long afterVersion, long lastVersion, boolean framed) {
         this.budget = resources.memory();
         this.staging = new Staging(resources.disk());
+        this.fetched = resources.cache().newLoan();
         this.table = table;
         this.version = afterVersion;
         this.lastVersion = lastVersion;
@@ -107,6 +114,10 @@ final class CommitLines implements Listing.Source {
         version++;
         if (commits.isEmpty()) {
             commits.addAll(table.commits(version, lastVersion));
+            fetched.resize(commits.stream()
+                    .flatMap(commit -> Stream.concat(commit.adds().stream(), commit.removes().stream()))
+                    .mapToLong(run -> Layout.inlineBytes(run.ref()))
+                    .sum());
         }
         return commits.removeFirst();
     }
@@ -175,6 +186,7 @@ final class CommitLines implements Listing.Source {
     @Override
     public void close() {
         release();
+        fetched.close();
         staging.close();
     }
 }

@@ -83,7 +83,8 @@ record PlanRoutes(Tables tables, Admission lanes) {
         KeyRange range = new KeyRange(request.from(), request.to());
         PlanReply reply = new PlanReply(exchange, planner(), request.stats());
         reply.send(reader -> table.readingAhead(request.at(), view -> {
-            reader.accept(reply.scan(table, view, request.where(), view.definition(), range));
+            Listing.Source scan = reply.scan(table, view, request.where(), view.definition(), range);
+            reader.accept(request.at().isNewest() ? scan : ChargedSource.of(scan, view, tables.resources().cache()));
             return view;
         }));
     }
