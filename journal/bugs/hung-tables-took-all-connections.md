@@ -9,10 +9,12 @@ Fixed. What remained of record/03.
 **Cause.** Connections were divided by class and not by table. A hung table holds 16 calls of the log's class and their hedges. The call that
 tells a lost store from a sick table found no place either.
 
-**Fix.** A table's log holds at most four times what is free. Tables whose logs have been silent for half a second stay out of the top
-quarter, but for one call each, and the classes of the other tables divide what they leave. The last place is for calls outside all tables.
+**Fix.** A table's log holds at most twice what is free. Hedges, and tables whose logs have had no answer for 150 ms, stay out of the top
+quarter, but for one call of each table. After half a second, the classes of the other tables divide what those leave. The last place is for calls outside all tables.
 
 **Test.** `IoSchedulingTest.tablesWhoseStoreHangsLeaveConnectionsToTheOthers`.
 
-**Cost.** While the whole store is silent, a quarter fewer calls are in flight. Dozens of busy tables that begin to hang within the same half second can still take all
+**Cost.** While the whole store is silent, a quarter fewer calls are in flight. Dozens of busy tables that begin to hang within the same 150 ms can still take all
 places but the last, until their first calls time out. A table whose runs hang while its log answers has no share of its own.
+
+**Tried and failed.** Half a second for both, four times what is free, and hedges anywhere: the 12 tables filled the range before they counted as silent.

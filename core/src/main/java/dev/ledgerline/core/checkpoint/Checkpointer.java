@@ -94,7 +94,8 @@ public final class Checkpointer {
 
     private static boolean hasTooManySlots(TableState state) {
         Upkeep upkeep = state.upkeep();
-        return state.exists() && Roots.areFarApart(upkeep.checkpointVersion(), upkeep.checkpointSlot(), RootName.of(state));
+        return state.exists()
+                && Roots.areFarApart(upkeep.checkpointVersion(), upkeep.checkpointSlot(), RootName.of(state));
     }
 
     /** Whether a commit of {@code inlineBytes} must be kept out of {@code draft} until checkpoints have caught up. */

@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * place is for calls outside all tables, which tell whether the store as a whole is lost. Thread-safe.
  */
 final class Connections {
-    private static final int LOG_CALLS_PER_FREE = 4;
+    private static final int LOG_CALLS_PER_FREE = 2;
+
+    /** A log that has had no answer for this long keeps to the limits of a silent one, which it may turn out to be. */
+    private static final long DOUBT_NANOS = Duration.ofMillis(150).toNanos();
+
     private static final long SILENCE_NANOS = Duration.ofMillis(500).toNanos();
 
     /** The calls of one table. It is kept while any is in flight or waiting. */
@@ -30,6 +34,7 @@ final class Connections {
         int calls;
         int held;
         int heldByLog;
+
         @Nullable
         Long unansweredSinceNanos;
 
@@ -37,8 +42,8 @@ final class Connections {
             this.table = table;
         }
 
-        boolean isSilent(long nowNanos) {
-            return !table.isEmpty() && unansweredSinceNanos != null && nowNanos - unansweredSinceNanos > SILENCE_NANOS;
+        long silentNanos(long nowNanos) {
+            return table.isEmpty() || unansweredSinceNanos == null ? 0 : nowNanos - unansweredSinceNanos;
         }
     }
 
@@ -102,8 +107,11 @@ final class Connections {
         return place;
     }
 
-    /** Returns null instead of waiting. */
+    /** For a second copy of a call, which stays out of the top of the range. Returns null instead of waiting. */
     synchronized @Nullable Place tryTake(String table, IoClass ioClass) {
+        if (inFlight >= most * 6 / 8) {
+            return null;
+        }
         Place place = ask(table, ioClass);
         return withdraw(place) ? null : place;
     }
@@ -141,17 +149,17 @@ final class Connections {
         long now = platform.nanoTime();
         int heldBySilent = 0;
         for (Share share : shares.values()) {
-            heldBySilent += share.isSilent(now) ? share.held : 0;
+            heldBySilent += share.silentNanos(now) > SILENCE_NANOS ? share.held : 0;
         }
         for (Iterator<Place> each = waiting.iterator(); each.hasNext() && inFlight < most; ) {
             Place place = each.next();
             Share share = place.share;
-            boolean isSilent = share.isSilent(now);
-            if (inFlight < (isSilent ? limitWhileSilent(place) : limitOf(place, heldBySilent))) {
+            long silentNanos = share.silentNanos(now);
+            if (inFlight < (silentNanos > DOUBT_NANOS ? limitWhileSilent(place) : limitOf(place, heldBySilent))) {
                 each.remove();
                 inFlight++;
                 share.held++;
-                heldBySilent += isSilent ? 1 : 0;
+                heldBySilent += silentNanos > SILENCE_NANOS ? 1 : 0;
                 if (place.ioClass == IoClass.LOG) {
                     share.heldByLog++;
                     share.unansweredSinceNanos = share.unansweredSinceNanos == null ? now : share.unansweredSinceNanos;

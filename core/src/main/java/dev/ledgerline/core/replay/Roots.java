@@ -103,7 +103,10 @@ public final class Roots {
             throw new CorruptException(name.objectName(), "it belongs to an earlier table whose folder was removed");
         }
         long definitionBytes = root.identity() == null ? 0 : DefinitionSize.of(root.definition());
-        cache.put(new CacheKey(this, name), root, Math.max(6L * bytes.length, StateSize.ofChangingParts(root)) + definitionBytes);
+        cache.put(
+                new CacheKey(this, name),
+                root,
+                Math.max(6L * bytes.length, StateSize.ofChangingParts(root)) + definitionBytes);
         return root;
     }
 
@@ -158,9 +161,10 @@ public final class Roots {
         RootName after = noted(head, regular + interval);
         RootName end = after == null ? RootName.of(head) : after;
         // Notes are found only for regular versions, and a long stretch of the log has other roots too.
-        Neighbours near = before == null || (!before.equals(newest) && areFarApart(before.version(), before.slot(), end))
-                ? listAround(head, version, regular + interval)
-                : new Neighbours(before, end);
+        Neighbours near =
+                before == null || (!before.equals(newest) && areFarApart(before.version(), before.slot(), end))
+                        ? listAround(head, version, regular + interval)
+                        : new Neighbours(before, end);
         long slot = near.before == null ? 0 : near.before.slot();
         return slot >= head.upkeep().cleanup().floorSlot() && slot <= head.slot() ? near : null;
     }

@@ -2,8 +2,8 @@ package dev.ledgerline.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.core.io.IoScheduler.Kind;
 import dev.ledgerline.core.io.IoScheduler;
+import dev.ledgerline.core.io.IoScheduler.Kind;
 import dev.ledgerline.core.io.NoAnswerException;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
@@ -98,7 +98,9 @@ class IoSchedulingTest {
 
         assertThat(waitsMillis).hasSize(400);
         assertThat(percentile(90)).isLessThan(30);
-        assertThat(percentile(100)).as("with the time that it takes to find a log silent").isLessThan(1000);
+        assertThat(percentile(100))
+                .as("with the time that it takes to find a log silent")
+                .isLessThan(1000);
     }
 
     private void hang(String table) {

@@ -84,7 +84,10 @@ record PlanRoutes(Tables tables, Admission lanes) {
         PlanReply reply = new PlanReply(exchange, planner(), request.stats());
         reply.send(reader -> table.readingAhead(request.at(), view -> {
             Listing.Source scan = reply.scan(table, view, request.where(), view.definition(), range);
-            reader.accept(request.at().isNewest() ? scan : ChargedSource.of(scan, view, tables.resources().cache()));
+            reader.accept(
+                    request.at().isNewest()
+                            ? scan
+                            : ChargedSource.of(scan, view, tables.resources().cache()));
             return view;
         }));
     }
