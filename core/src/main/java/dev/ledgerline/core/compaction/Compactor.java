@@ -188,6 +188,7 @@ public final class Compactor {
             // The last round holds up other checkpoints, so it is left only what they have stored during the second.
             rewrite.of(table.current());
             rewrite.of(table.current());
+            rewrite.isAwaited = true;
             return checkpointer.checkpointWith(rewrite::of);
         } finally {
             locks.forEach(Lock::unlock);
@@ -199,6 +200,9 @@ public final class Compactor {
         private record Replacement(List<RunId> inputs, Relayout relayout) {}
 
         private final Queue<Replacement> done = new ConcurrentLinkedQueue<>();
+
+        /** Commits soon wait for a round that holds up checkpoints, so it neither yields nor waits for followers. */
+        private volatile boolean isAwaited;
 
         /** Rewrites what {@code state} has gained since the last call, and returns all replacements so far. */
         List<Relayout> of(TableState state) {
@@ -225,7 +229,9 @@ public final class Compactor {
             List<List<LiveRun>> windows = CompactionPolicy.windows(stored, LiveRun::liveRows, maxRows);
             IntConsumer rewrite = i -> done.add(new Replacement(
                     windows.get(i).stream().map(LiveRun::id).toList(),
-                    mergeFiles(windows.get(i), Cores.Priority.BULK)));
+                    isAwaited
+                            ? Relayout.ofFiles(state.slot(), merge(windows.get(i), state.slot(), Cores.Priority.BULK))
+                            : mergeFiles(windows.get(i), Cores.Priority.BULK)));
             if (offers.hasWorkers()) {
                 storage.resources().cores().forEachBlocking(windows.size(), rewrite);
             } else {
@@ -240,7 +246,9 @@ public final class Compactor {
                         .toList();
                 for (List<DatedRun> window : CompactionPolicy.everyWindow(
                         shelf, records, state.definition(), table.clock().earliestMillis())) {
-                    done.add(new Replacement(DatedRun.ids(window), mergeRecords(shelf, window, Cores.Priority.BULK)));
+                    done.add(new Replacement(DatedRun.ids(window), isAwaited
+                            ? Relayout.mergingRecords(storage, shelf, window, slot(), Cores.Priority.BULK)
+                            : mergeRecords(shelf, window, Cores.Priority.BULK)));
                 }
             }
         }
@@ -338,10 +346,7 @@ public final class Compactor {
 
     private Relayout mergeFiles(List<LiveRun> inputs, Cores.Priority priority) {
         long bornSlot = slot();
-        Rewrite merged = IoClass.UPKEEP.call(
-                () -> inputs.stream().mapToLong(LiveRun::liveRows).sum() > LARGE_ROWS
-                        ? offers.merge(inputs, bornSlot, priority)
-                        : Rewrite.merging(storage, inputs, bornSlot, priority));
+        Rewrite merged = IoClass.UPKEEP.call(() -> merge(inputs, bornSlot, priority));
         List<MaskedRun> like = storage.open(table.head().peek().files());
         for (LiveRun output : merged.outputs()) {
             RunRef run = output.ref();
@@ -352,6 +357,12 @@ public final class Compactor {
                                     () -> planner.prepare(storage.runs().open(run), like)));
         }
         return Relayout.ofFiles(bornSlot, merged);
+    }
+
+    private Rewrite merge(List<LiveRun> inputs, long bornSlot, Cores.Priority priority) {
+        return inputs.stream().mapToLong(LiveRun::liveRows).sum() > LARGE_ROWS
+                ? offers.merge(inputs, bornSlot, priority)
+                : Rewrite.merging(storage, inputs, bornSlot, priority);
     }
 
     private Relayout mergeRecords(RecordKind shelf, List<DatedRun> inputs, Cores.Priority priority) {

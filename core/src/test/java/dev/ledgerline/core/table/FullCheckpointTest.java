@@ -1,5 +1,8 @@
 package dev.ledgerline.core.table;
 
+import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import dev.ledgerline.core.runtime.IoClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -14,6 +17,35 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FullCheckpointTest {
+    @Test
+    void theRoundThatHoldsUpCommitsDoesNotYieldAsBackgroundWorkDoes() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node node = cluster.start();
+            node.append(6);
+            List<IoClass> whileLocked = new ArrayList<>();
+            AtomicBoolean isCommitting = new AtomicBoolean();
+            node.store.onEveryStep(step -> {
+                if (!Kind.CREATE.of("runs/").test(step) || isCommitting.get()) {
+                    return;
+                }
+                boolean isLocked = StackWalker.getInstance()
+                        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("checkpointWith")));
+                if (isLocked) {
+                    whileLocked.add(IoClass.current());
+                } else if (IoClass.current().isBackground()) {
+                    isCommitting.set(true);
+                    node.append(3);
+                    isCommitting.set(false);
+                }
+            });
+
+            node.table().checkpoint(true);
+
+            assertThat(whileLocked).containsOnly(IoClass.FOREGROUND);
+            cluster.assertDurable();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void itSharesNoRunWithACheckpointThatIsWrittenMeanwhile(int runsWrittenBefore) {
