@@ -173,9 +173,11 @@ public final class Router {
     }
 
     public byte[] slotsAfter(String address, Supplier<Feed.Question> question, Duration patience) {
-        return succession.canCall(address)
-                ? peers.slotsAfter(address, table.name(), question.get(), patience)
-                : new byte[0];
+        if (!succession.canCall(address)) {
+            return new byte[0];
+        }
+        Feed.Question asked = question.get();
+        return succession.ask(address, patience, allowed -> peers.slotsAfter(address, table.name(), asked, allowed));
     }
 
     public void takeOver(TableState seen) {

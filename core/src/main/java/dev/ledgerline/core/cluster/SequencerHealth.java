@@ -12,6 +12,11 @@ final class SequencerHealth {
     /** When the sequencer that used to answer last failed to, unless any has been heard or tried since. */
     private volatile @Nullable Long lostNanos;
 
+    private volatile @Nullable String formerAddress;
+    private volatile @Nullable Unanswered unanswered;
+
+    private record Unanswered(String address, long nanos) {}
+
     private record FirstTry(Entry.Fence sequencer, long nanos) {}
 
     void trying(Entry.Fence sequencer, long nowNanos) {
@@ -31,7 +36,33 @@ final class SequencerHealth {
         return heard;
     }
 
+    /** Where the sequencer before that one answered, if that was another coordinator. */
+    @Nullable
+    String formerAddress() {
+        return formerAddress;
+    }
+
+    void leftUnanswered(String address, long nowNanos) {
+        unanswered = new Unanswered(address, nowNanos);
+    }
+
+    /** Whether a question to that address timed out at {@code nanos} or later. */
+    boolean hasLeftUnansweredSince(String address, long nanos) {
+        Unanswered last = unanswered;
+        return last != null && last.address().equals(address) && last.nanos() - nanos >= 0;
+    }
+
+    /** Whether this process lost a sequencer at {@code nanos} or later, and has heard none since. */
+    boolean hasLostOneSince(long nanos) {
+        Long lost = lostNanos;
+        return lost != null && lost - nanos >= 0;
+    }
+
     void heard(Entry.Fence sequencer) {
+        Entry.Fence before = heard;
+        if (before != null && !before.address().equals(sequencer.address())) {
+            formerAddress = before.address();
+        }
         heard = sequencer;
         silent = null;
         lostNanos = null;
@@ -46,8 +77,7 @@ final class SequencerHealth {
 
     /** Whether {@code sequencer} is new, and this process lost the one before it at {@code nanos} or later. */
     boolean followsOneLostSince(Entry.Fence sequencer, long nanos) {
-        Long lost = lostNanos;
-        return lost != null && lost - nanos >= 0 && !hasHeard(sequencer);
+        return hasLostOneSince(nanos) && !hasHeard(sequencer);
     }
 
     /** This process has led since, or has had its one try at the successor. */

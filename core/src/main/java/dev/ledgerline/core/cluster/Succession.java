@@ -1,5 +1,6 @@
 package dev.ledgerline.core.cluster;
 
+import java.util.function.Function;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
@@ -83,6 +84,17 @@ final class Succession {
 
     boolean canCall(String address) {
         return !address.isEmpty() && !peers.self().isEmpty() && !address.equals(peers.self());
+    }
+
+    /** Puts a reader's question to a sequencer. Amid a failover it gets the time of a short ping, and counts as one. */
+    byte[] ask(String address, Duration patience, Function<Duration, byte[]> question) {
+        long startNanos = platform.nanoTime();
+        byte[] answer = question.apply(health.hasLostOneSince(startNanos - FAILOVER.toNanos()) ? QUIET : patience);
+        long nowNanos = platform.nanoTime();
+        if (answer.length == 0 && nowNanos - startNanos >= QUIET.toNanos()) {
+            health.leftUnanswered(address, nowNanos);
+        }
+        return answer;
     }
 
     /** For a write that has waited since {@code sinceNanos}. Returns whether {@code silent} is out of the way. */
@@ -190,8 +202,10 @@ final class Succession {
      * happens once for each loss, and never to one that has led since, so the table does not go back and forth.
      */
     boolean deposeSilentSuccessor(Entry.Fence successor) {
-        if (!health.followsOneLostSince(successor, platform.nanoTime() - FAILOVER.toNanos())
-                || IntStream.range(0, 2).anyMatch(ping -> isBack(successor))) {
+        long nowNanos = platform.nanoTime();
+        int pings = health.hasLeftUnansweredSince(successor.address(), nowNanos - TIME_TO_BE_WITNESSED.toNanos()) ? 1 : 2;
+        if (!health.followsOneLostSince(successor, nowNanos - FAILOVER.toNanos())
+                || IntStream.range(0, pings).anyMatch(ping -> isBack(successor))) {
             return false;
         }
         try {
@@ -232,8 +246,10 @@ final class Succession {
 
     /** A process that reaches nobody must assume that the fault is its own. */
     private boolean reachesWitnessOf(Entry.Fence silent, Predicate<String> answers) {
-        return Witnesses.of(table.storage(), silent).stream()
-                .filter(this::canCall)
+        // A coordinator that has just come back is no witness yet.
+        return Stream.concat(Witnesses.of(table.storage(), silent).stream(), Stream.ofNullable(health.formerAddress()))
+                .distinct()
+                .filter(address -> canCall(address) && !address.equals(silent.address()))
                 .anyMatch(answers);
     }
 }

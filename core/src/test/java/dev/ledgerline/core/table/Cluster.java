@@ -138,6 +138,8 @@ final class Cluster implements AutoCloseable {
 
         boolean hearsPings = true;
         boolean isMendedJustInTime;
+        int shortPings;
+        Duration feedPatience = Duration.ZERO;
 
         /** The peers that answer even a short ping. */
         final Set<String> prompt = new HashSet<>();
@@ -238,6 +240,7 @@ final class Cluster implements AutoCloseable {
         @Override
         public byte[] slotsAfter(String peer, String table, Feed.Question question, Duration patience) {
 
+            feedPatience = patience;
             return feedLink.carry(() -> at(peer).slotsAfter(table, question));
         }
 
@@ -259,6 +262,7 @@ final class Cluster implements AutoCloseable {
 
         @Override
         public boolean answersPromptly(String peer, String table) {
+            shortPings++;
             if (isMendedJustInTime) {
                 link = Delivery::arrive;
             }

@@ -68,6 +68,54 @@ class SuccessionTest {
     }
 
     @Test
+    void theSequencerBeforeServesAsTheThirdThoughItIsNoWitnessYet() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node former = cluster.start("former");
+            Cluster.Node second = cluster.start("second");
+            Cluster.Node mute = cluster.start("mute");
+            former.append(1);
+            second.append(1);
+            TableFixture.takeOver(mute.table());
+            second.append(1);
+            second.link = delivery -> {
+                throw new PeerUnreachableException("cut off");
+            };
+            cluster.clock.onNextSleepOf(QUIET, () -> mute.append(1));
+
+            assertThat(second.send(Edit.add("b", 1), CommitOptions.NONE)).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void aSuccessorThatIsCutOffInTurnGetsHalfASecondInAll() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node frozen = cluster.startRemote("frozen");
+            Cluster.Node successor = cluster.startRemote("successor");
+            Cluster.Node third = cluster.startRemote("third");
+            frozen.append(1);
+            third.append(1);
+            third.version();
+            third.hearsPings = false;
+            List<Duration> questions = new ArrayList<>();
+            third.link = delivery -> {
+                TableFixture.takeOver(successor.table());
+                successor.append(1);
+                third.feedLink = question -> {
+                    questions.add(third.feedPatience);
+                    cluster.clock.advance(third.feedPatience);
+                    return new byte[0];
+                };
+                throw new PeerUnreachableException("cut off");
+            };
+
+            assertThat(third.send(Edit.add("b", 1), CommitOptions.NONE)).isEqualTo(4);
+
+            assertThat(questions).containsOnly(QUIET);
+            assertThat(third.shortPings).isEqualTo(1);
+        }
+    }
+
+    @Test
     void readingsAfterAnAbsenceFetchWhatWasMissedOnce() throws InterruptedException {
         try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
             Cluster.Node sequencer = cluster.start("sequencer");
