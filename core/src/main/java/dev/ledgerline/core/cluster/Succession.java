@@ -1,6 +1,5 @@
 package dev.ledgerline.core.cluster;
 
-import java.util.function.Function;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -203,7 +203,8 @@ final class Succession {
      */
     boolean deposeSilentSuccessor(Entry.Fence successor) {
         long nowNanos = platform.nanoTime();
-        int pings = health.hasLeftUnansweredSince(successor.address(), nowNanos - TIME_TO_BE_WITNESSED.toNanos()) ? 1 : 2;
+        int pings =
+                health.hasLeftUnansweredSince(successor.address(), nowNanos - TIME_TO_BE_WITNESSED.toNanos()) ? 1 : 2;
         if (!health.followsOneLostSince(successor, nowNanos - FAILOVER.toNanos())
                 || IntStream.range(0, pings).anyMatch(ping -> isBack(successor))) {
             return false;

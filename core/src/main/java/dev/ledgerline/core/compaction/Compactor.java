@@ -246,9 +246,11 @@ public final class Compactor {
                         .toList();
                 for (List<DatedRun> window : CompactionPolicy.everyWindow(
                         shelf, records, state.definition(), table.clock().earliestMillis())) {
-                    done.add(new Replacement(DatedRun.ids(window), isAwaited
-                            ? Relayout.mergingRecords(storage, shelf, window, slot(), Cores.Priority.BULK)
-                            : mergeRecords(shelf, window, Cores.Priority.BULK)));
+                    done.add(new Replacement(
+                            DatedRun.ids(window),
+                            isAwaited
+                                    ? Relayout.mergingRecords(storage, shelf, window, slot(), Cores.Priority.BULK)
+                                    : mergeRecords(shelf, window, Cores.Priority.BULK)));
                 }
             }
         }

@@ -1,18 +1,18 @@
 package dev.ledgerline.core.table;
 
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import dev.ledgerline.core.runtime.IoClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.replay.Roots;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,7 +29,8 @@ class FullCheckpointTest {
                     return;
                 }
                 boolean isLocked = StackWalker.getInstance()
-                        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("checkpointWith")));
+                        .walk(frames ->
+                                frames.anyMatch(frame -> frame.getMethodName().equals("checkpointWith")));
                 if (isLocked) {
                     whileLocked.add(IoClass.current());
                 } else if (IoClass.current().isBackground()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -112,6 +113,33 @@ class SuccessionTest {
 
             assertThat(questions).containsOnly(QUIET);
             assertThat(third.shortPings).isEqualTo(1);
+        }
+    }
+
+    /** A call to the store takes a coordinator with 256 MiB about 5 ms of processor time, and this one has one core left. */
+    @Test
+    @KnownBug("failover-on-busy-coordinators")
+    void aBusyCoordinatorThatHasBeenAwayTakesOverWithinThreeSeconds() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION.withCheckpointInterval(100))) {
+            Cluster.Node frozen = cluster.start("frozen");
+            Cluster.Node away = cluster.start("away");
+            frozen.append(1);
+            away.append(1);
+            frozen.append(500);
+            away.store.onEveryStep(step -> {
+                if (step.kind() == StoreStep.Kind.READ || step.kind() == StoreStep.Kind.LIST) {
+                    cluster.clock.advance(Duration.ofMillis(5));
+                }
+            });
+            away.link = delivery -> {
+                cluster.clock.advance(Duration.ofSeconds(1));
+                throw new PeerUnreachableException("frozen");
+            };
+            long startNanos = cluster.clock.nanoTime();
+
+            away.send(Edit.add("b", 1), CommitOptions.NONE);
+
+            assertThat(Duration.ofNanos(cluster.clock.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(3));
         }
     }
 

@@ -1,0 +1,22 @@
+# Failover passes 3 s on coordinators that are short of processor time
+
+Open. Listed as 23 among the earlier caveats. Breaks F1.
+
+**Found by** the check on MinIO with partitions.
+
+**How it showed** Three coordinators of 256 MiB, MinIO and the clients shared ten cores, while the machine's other 22 were
+overloaded. Single waits reached 19 s.
+
+**Cause** Five causes were removed: the [backlog](backlog-after-takeover.md) after a takeover, [vacuum's dates](vacuum-dates-starved-the-log.md),
+[needless fetches](returning-coordinator-read-too-much.md), [needless terms](healthy-sequencer-deposed.md) and the end of a
+[full checkpoint](full-checkpoint-held-up-commits.md). These remain:
+
+- A call to the store takes about 5 ms of processor time, since 256 MiB leave no room for the optimizing compiler. A coordinator
+  that has been away fetches every slot that it missed before it can take over, and does not skip to a newer root.
+- In a heap dump, 65 of the 84 MiB were live. Of those, 10 were buffers that libraries keep for each thread, and 5 the SQL
+  parser's tables. Full collections of 0.2 to 0.9 s took 15 to 40% of the time.
+- `verify` fetches every retained slot twice. The check's client repeats it at each coordinator, and it made about half of all calls.
+
+**Fix** None for these. `verify` now counts as upkeep, which leaves connections to requests but saves no processor time.
+
+**Test** `SuccessionTest.aBusyCoordinatorThatHasBeenAwayTakesOverWithinThreeSeconds`, which is expected to fail. It models the first cause.
