@@ -14,7 +14,7 @@ quarter, but for one call of each table. After half a second, the classes of the
 
 **Test.** `IoSchedulingTest.tablesWhoseStoreHangsLeaveConnectionsToTheOthers`.
 
-**Cost.** While the whole store is silent, a quarter fewer calls are in flight. Dozens of busy tables that begin to hang within the same 150 ms can still take all
+**Cost.** While the whole store is silent, a quarter fewer calls are in flight. Nothing is hedged while three quarters are taken. Dozens of busy tables that begin to hang within the same 150 ms can still take all
 places but the last, until their first calls time out. A table whose runs hang while its log answers has no share of its own.
 
 **Tried and failed.** Half a second for both, four times what is free, and hedges anywhere: the 12 tables filled the range before they counted as silent.

@@ -40,28 +40,17 @@ public final class Leader {
 
     /** Returns the id of the table that {@code key} has created, now or before. */
     String create(String key, String id, TableDefinition definition) {
-        return once(key, id, draft -> {
-            if (draft.exists()) {
-                throw exists(table.name(), draft);
-            }
-            return List.of(new Entry.Created(id, definition, table.nowMillis(), key));
-        });
-    }
-
-    public static LedgerlineException exists(String name, TableState state) {
-        return LedgerlineException.conflict("The table " + name + " exists already.", state.version());
+        return once(
+                key,
+                id,
+                NameRefusal.ofCreate(table.name(), key),
+                draft -> List.of(new Entry.Created(id, definition, table.nowMillis(), key)));
     }
 
     /** Returns the id of the table that {@code key} has dropped, now or before. */
     String drop(String key, String id, @Nullable Long version) {
-        String dropped = once(key, id, draft -> {
+        String dropped = once(key, id, NameRefusal.ofDrop(table.name(), key, id, version), draft -> {
             table.requireSame(draft, id);
-            if (version != null && version != draft.version()) {
-                throw LedgerlineException.conflict(
-                        "The table " + table.name() + " is at version " + draft.version() + ", not " + version
-                                + ", and was not dropped.",
-                        draft.version());
-            }
             return List.of(new Entry.Dropped(key));
         });
         if (!table.head().peek().exists()) {
@@ -70,22 +59,40 @@ public final class Leader {
         return dropped;
     }
 
-    private String once(String key, String id, Proposal write) {
+    private String once(String key, String id, NameRefusal refusal, Proposal write) {
+        if (refusal.in(table.head().peek()) != null) {
+            // Writers that all create their table if it is absent must not make commits wait for an empty log.
+            decide(key, refusal, draft -> List.of(), false);
+        }
+        // Behind a lost drop, a create would leave a void slot of version 0, which misleads a search of the log.
+        return Objects.requireNonNullElse(decide(key, refusal, write, true), id);
+    }
+
+    /** Returns the table of an earlier write with this key, if any. A refusal is thrown once it is durable. */
+    private @Nullable String decide(String key, NameRefusal refusal, Proposal write, boolean opensSlot) {
         AtomicReference<@Nullable String> earlier = new AtomicReference<>();
+        AtomicReference<@Nullable LedgerlineException> conflict = new AtomicReference<>();
         table.sequencer().submit(new Proposal() {
             @Override
             public List<Entry> decide(TableState draft) {
                 earlier.set(draft.tableOfKey(key));
+                conflict.set(earlier.get() == null ? refusal.in(draft) : null);
+                if (conflict.get() != null) {
+                    return refusal.isLoggedIn(draft) ? List.of() : List.of(refusal.entry(draft, table.nowMillis()));
+                }
                 return earlier.get() == null ? write.decide(draft) : List.of();
             }
 
-            /** Behind a lost drop, a create would leave a void slot of version 0, which misleads a search of the log. */
             @Override
             public boolean opensSlot() {
-                return true;
+                return opensSlot;
             }
         });
-        return Objects.requireNonNullElse(earlier.get(), id);
+        LedgerlineException refused = conflict.get();
+        if (refused != null) {
+            throw refused;
+        }
+        return earlier.get();
     }
 
     Pending<CommitResult> commit(CommitRequest request, @Nullable Findings findings) {

@@ -34,7 +34,7 @@ public final class KeySearch {
         batch.add(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
     }
 
-    static String hash(String text) {
+    public static String hash(String text) {
         try {
             byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8));
             return HexFormat.of().formatHex(digest, 0, KEY_BYTES);

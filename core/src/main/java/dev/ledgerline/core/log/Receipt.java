@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param version the table's version after it
  */
 public record Receipt(String key, long digest, long version, long timeMillis) {
+    /** In the place of a digest, for the refusal of a create or a drop. */
+    public static final long NAME_REFUSED = 0x6e616d65_00000199L;
+
     /** What a commit with this receipt's key is told, or null if its actions are others. */
     public @Nullable CommitResult answerTo(long actionsDigest) {
         boolean skipped = digest == ~actionsDigest;

@@ -138,6 +138,10 @@ public record TableState(
         return new TableState(slot, version, timeMillis, next, identity, layout, merges, epochs, upkeep);
     }
 
+    TableState withIdentity(Identity next) {
+        return new TableState(slot, version, timeMillis, sequencer, next, layout, merges, epochs, upkeep);
+    }
+
     TableState withMerges(List<Entry.MergeOpened> next) {
         return new TableState(slot, version, timeMillis, sequencer, identity, layout, next, epochs, upkeep);
     }

@@ -97,9 +97,7 @@ public final class Transitions {
             Identity identity = state.requireIdentity().after(dropped);
             return emptied(state, dropped.key(), state.version(), state.timeMillis(), identity, upkeep);
         } else if (entry instanceof Entry.EpochSkipped skipped) {
-            Layout layout = state.layout();
-            return state.withLayout(
-                    layout.withReceipts(Receipts.of(layout.receipts()).plus(skipped.receipt())));
+            return skip(state, skipped.receipt());
         } else if (entry instanceof Entry.MergeOpened opened) {
             return openMerge(state, opened);
         } else if (entry instanceof Entry.MergeAbandoned abandoned) {
@@ -177,6 +175,12 @@ public final class Transitions {
                 layout.keys(),
                 layout.claims(),
                 Receipts.of(layout.receipts()).plus(receipt));
+    }
+
+    private static TableState skip(TableState state, Receipt receipt) {
+        Layout layout = state.layout();
+        TableState next = state.withLayout(layout.withReceipts(Receipts.of(layout.receipts()).plus(receipt)));
+        return receipt.digest() == Receipt.NAME_REFUSED ? next.withIdentity(next.requireIdentity().after(receipt)) : next;
     }
 
     private static TableState openMerge(TableState state, Entry.MergeOpened merge) {

@@ -5,7 +5,7 @@ import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.cluster.Leader;
+import dev.ledgerline.core.cluster.NameRefusal;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.commit.KeySearch;
@@ -108,13 +108,15 @@ public final class Ledger implements AutoCloseable {
                 "create " + new String(Json.toBytes(definition), StandardCharsets.UTF_8), key, platform);
         TableState state = table.log().head().current();
         String id = state.tableOfKey(hash);
-        if (id == null && state.exists()) {
-            throw Leader.exists(name, state);
+        NameRefusal refusal = NameRefusal.ofCreate(name, hash);
+        LedgerlineException conflict = refusal.in(state);
+        if (id == null && conflict != null && (key == null || refusal.isLoggedIn(state))) {
+            throw conflict;
         } else if (id == null) {
             String mark = key != null && key.startsWith(TableInfo.AWAITS_ROWS) ? TableInfo.AWAITS_ROWS : "";
             String fresh = mark + new UUID(platform.randomLong(), platform.randomLong());
             id = table.router()
-                    .begin(new Request.Create(hash, fresh, definition), RequestAge.checkForName(table.log(), sentNanos))
+                    .begin(new Request.Create(hash, fresh, definition), RequestAge.checkForName(table.log(), sentNanos, refusal))
                     .finish()
                     .tableId();
         }

@@ -2,6 +2,7 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.cluster.NameRefusal;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.sequence.TableLog;
@@ -34,17 +35,28 @@ final class RequestAge {
         };
     }
 
-    /** The same for a create or drop, whose keys are kept by their number. */
-    static Runnable checkForName(TableLog table, @Nullable Long sentNanos) {
+    /**
+     * The same for a create or drop, whose keys and refusals are kept by their number.
+     *
+     * @param refusal null if it cannot conflict
+     */
+    static Runnable checkForName(TableLog table, @Nullable Long sentNanos, @Nullable NameRefusal refusal) {
         return () -> {
             TableState state = table.head().peek();
             Identity identity = state.identity();
-            if (sentNanos == null || identity == null || identity.keys().size() < Identity.KEPT_KEYS) {
+            if (sentNanos == null || identity == null) {
                 return;
             }
             Duration age = ageOf(table, sentNanos);
-            if (age.compareTo(ALWAYS_YOUNG) > 0
-                    && keysKeptSinceMillis(table, state) >= table.clock().earliestMillis() - age.toMillis()) {
+            if (age.compareTo(ALWAYS_YOUNG) <= 0 || identity.keys().size() < Identity.KEPT_KEYS) {
+                return;
+            }
+            long sentMillis = table.clock().earliestMillis() - age.toMillis();
+            // One that conflicts anyway loses nothing by a refusal that has been forgotten.
+            if (refusal != null && refusal.in(state) == null && identity.mayHaveForgottenRefusalsSince(sentMillis)) {
+                throw tooOld(age, "only a name's last " + Identity.KEPT_KEYS + " refused creates and drops are kept");
+            }
+            if (identity.mayHaveForgottenKeys() && keysKeptSinceMillis(table, state) >= sentMillis) {
                 throw tooOld(
                         age, "only the keys of a name's last " + Identity.KEPT_KEYS + " creates and drops are kept");
             }

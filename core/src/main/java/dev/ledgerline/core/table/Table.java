@@ -10,6 +10,7 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.cleanup.Holds;
+import dev.ledgerline.core.cluster.NameRefusal;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
@@ -214,8 +215,9 @@ public final class Table {
             String id = state.requireTable(name()).id();
             pin.check(id);
             new Holds(table).keep(state);
+            NameRefusal refusal = version == null ? null : NameRefusal.ofDrop(name(), hash, id, version);
             dropped = Objects.requireNonNull(
-                    router.begin(new Request.Drop(hash, id, version), RequestAge.checkForName(table, pin.sentNanos()))
+                    router.begin(new Request.Drop(hash, id, version), RequestAge.checkForName(table, pin.sentNanos(), refusal))
                             .finish()
                             .tableId());
         }
