@@ -179,8 +179,11 @@ public final class Transitions {
 
     private static TableState skip(TableState state, Receipt receipt) {
         Layout layout = state.layout();
-        TableState next = state.withLayout(layout.withReceipts(Receipts.of(layout.receipts()).plus(receipt)));
-        return receipt.digest() == Receipt.NAME_REFUSED ? next.withIdentity(next.requireIdentity().after(receipt)) : next;
+        TableState next = state.withLayout(
+                layout.withReceipts(Receipts.of(layout.receipts()).plus(receipt)));
+        return receipt.digest() == Receipt.NAME_REFUSED
+                ? next.withIdentity(next.requireIdentity().after(receipt))
+                : next;
     }
 
     private static TableState openMerge(TableState state, Entry.MergeOpened merge) {

@@ -116,7 +116,9 @@ public final class Ledger implements AutoCloseable {
             String mark = key != null && key.startsWith(TableInfo.AWAITS_ROWS) ? TableInfo.AWAITS_ROWS : "";
             String fresh = mark + new UUID(platform.randomLong(), platform.randomLong());
             id = table.router()
-                    .begin(new Request.Create(hash, fresh, definition), RequestAge.checkForName(table.log(), sentNanos, refusal))
+                    .begin(
+                            new Request.Create(hash, fresh, definition),
+                            RequestAge.checkForName(table.log(), sentNanos, refusal))
                     .finish()
                     .tableId();
         }

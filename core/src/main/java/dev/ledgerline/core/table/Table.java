@@ -216,10 +216,11 @@ public final class Table {
             pin.check(id);
             new Holds(table).keep(state);
             NameRefusal refusal = version == null ? null : NameRefusal.ofDrop(name(), hash, id, version);
-            dropped = Objects.requireNonNull(
-                    router.begin(new Request.Drop(hash, id, version), RequestAge.checkForName(table, pin.sentNanos(), refusal))
-                            .finish()
-                            .tableId());
+            dropped = Objects.requireNonNull(router.begin(
+                            new Request.Drop(hash, id, version),
+                            RequestAge.checkForName(table, pin.sentNanos(), refusal))
+                    .finish()
+                    .tableId());
         }
         if (!pin.allows(dropped)) {
             throw LedgerlineException.badRequest(
