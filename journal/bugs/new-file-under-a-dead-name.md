@@ -10,10 +10,10 @@ Fixed. Listed as known bug 4. Breaks K7 and K8.
 
 **Fix.** `ClaimedFiles` asks the store for each file's date. One that was stored after its removal is left, and no delete is sent for one that is absent. That cannot cover a file that is stored between the question and the delete, or a store whose dates a copy has changed. So before it drops its claim, vacuum logs a tombstone of the paths that it deleted, and `VacuumCheck` refuses to add one of those unless the store has a file there. In a table with a root, a file that is not in the table's folder is not reported.
 
-**Limit.** Tombstones are kept for one to two weeks, since they would otherwise grow without bound. A writer that loses its file in that way and commits over a week later is not refused.
+**Limit.** Tombstones are kept for one to two weeks, since they would otherwise grow without bound. A writer that loses its file in that way and commits over a week later is [not refused](deleted-file-committed-after-a-week.md).
 
 **Test.** `StoreDatesTest`: `aNewFileUnderADeadFilesNameIsLeftForItsCommit`, `aNewFileThatVacuumDeletedUnderADeadNameCannotBeCommittedUntilItIsBack`, `aPathThatHadNoFileIsNeitherDeletedNorRefused`, `tombstonesDoNotPileUp` and `anImportedFileIsNotReportedAsDeleted`.
 
-**Cost.** On S3, one more request for each dead file, where there was one for a thousand, and two for one that is absent. Each round of vacuum rewrites the week's tombstone, which is stored twice, and logs one more slot. Commits look their adds up in up to two more runs. The format is unchanged: a tombstone is a spent claim with a marked id. Release 0.2 refuses its paths even if they have a file, and its vacuum can make that last.
+**Cost.** On S3, one more request for each dead file, where there was one for a thousand, and two for one that is absent. Each round of vacuum writes a tombstone, which is stored twice, and logs one more slot. Commits look their adds up in [a few more runs](tombstones-grew-quadratically.md). The format is unchanged: a tombstone is a spent claim with a marked id. Release 0.2 refuses its paths even if they have a file, and its vacuum can make that last.
 
 **Tried and failed.** Dates alone, which left the race above and [leaked copied files](copied-dead-files-are-left.md).

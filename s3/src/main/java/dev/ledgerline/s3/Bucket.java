@@ -63,11 +63,17 @@ final class Bucket {
     private final S3Client client;
     private final String name;
     private final StagedPut staged;
+    private volatile boolean hasGivenVersion;
 
     Bucket(S3Client client, String name) {
         this.client = client;
         this.name = name;
         this.staged = new StagedPut(client, name);
+    }
+
+    /** Whether a write has been answered with a version's id, which shows that the bucket keeps versions. */
+    boolean hasGivenVersion() {
+        return hasGivenVersion;
     }
 
     String location() {
@@ -128,6 +134,9 @@ final class Bucket {
                                 .overrideConfiguration(timeout),
                         body);
                 staged.learnFrom(reply.sdkHttpResponse());
+                if (reply.versionId() != null && !"null".equals(reply.versionId())) {
+                    hasGivenVersion = true;
+                }
                 return true;
             } catch (S3Exception refusal) {
                 if (refusal.statusCode() != 412) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -55,9 +56,17 @@ final class Deletions {
         return settled;
     }
 
+    /** Those of some absent keys that have versions or markers. */
+    List<String> hiddenAmong(List<String> absent) {
+        return absent.isEmpty() || !(isVersioned || bucket.hasGivenVersion())
+                ? List.of()
+                : explainingRefusal(() ->
+                        versionsOf(absent).stream().map(Version::key).distinct().toList());
+    }
+
     /** The latest versions go last, so that an older one never comes to light, even after a crash. */
     private boolean deleteVersions(List<String> keys) {
-        try {
+        return explainingRefusal(() -> {
             List<Version> versions = versionsOf(keys);
             boolean settled = true;
             for (boolean latest : List.of(false, true)) {
@@ -68,6 +77,12 @@ final class Deletions {
             }
             // While versioning is suspended, every new object has the id "null".
             return settled || versions.stream().noneMatch(version -> "null".equals(version.id));
+        });
+    }
+
+    private <T> T explainingRefusal(Supplier<T> work) {
+        try {
+            return work.get();
         } catch (StoreException failure) {
             if (failure.getCause() instanceof S3Exception refusal && !Attempts.mayPass(refusal)) {
                 throw LedgerlineException.badRequest(

@@ -178,12 +178,21 @@ final class S3Store implements Store {
         return steps;
     }
 
-    /** A longer name can be no object's, and S3 would refuse its whole batch. */
     @Override
     public boolean delete(List<String> names) {
-        return deletions.delete(names.stream()
+        return deletions.delete(possible(names));
+    }
+
+    @Override
+    public List<String> hiddenAmong(List<String> absent) {
+        return deletions.hiddenAmong(possible(absent));
+    }
+
+    /** A longer name can be no object's, and S3 would refuse its whole batch. */
+    private static List<String> possible(List<String> names) {
+        return names.stream()
                 .filter(name -> Names.checked(name).getBytes(UTF_8).length <= LONGEST_KEY_BYTES)
-                .toList());
+                .toList();
     }
 
     /** Every answer is dated, and an empty listing is a cheap one. */

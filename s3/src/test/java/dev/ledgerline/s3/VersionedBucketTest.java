@@ -5,12 +5,20 @@ import static dev.ledgerline.s3.FaultyRelay.error;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.TestResources;
+import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.table.Table;
+import dev.ledgerline.core.table.TableFixture;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -60,6 +68,35 @@ class VersionedBucketTest {
                         .filter(name -> !gone.contains(name))
                         .map(name -> "store/" + name)
                         .toList());
+    }
+
+    @Test
+    void vacuumDeletesTheVersionsOfADeadFileThatAMarkerHides() {
+        try (TestResources resources = TestResources.create(96 << 20)) {
+            Ledger ledger = Ledger.embedded(store, resources.resources());
+            Table table = ledger.create("t", TableFixture.DEFINITION.withRetention(Duration.ofSeconds(1)));
+            store.create("t/hidden", ByteBuffer.allocate(1));
+            TableFixture.commit(table, Edit.add("hidden", 1), true, CommitOptions.NONE);
+            TableFixture.commit(table, Edit.remove("hidden"), true, CommitOptions.NONE);
+            client.deleteObject(delete -> delete.bucket(bucket).key("store/t/hidden"));
+
+            long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+            while (table.vacuum().run(false, path -> {}).files() == 0) {
+                assertThat(System.nanoTime() - deadlineNanos).isNegative();
+                LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+            }
+            ledger.planner().close();
+        }
+
+        assertThat(versions()).doesNotContain("store/t/hidden");
+    }
+
+    @Test
+    void onlyANameThatHasVersionsIsHiddenAlsoBeforeTheFirstDelete() {
+        store.create("hidden", ByteBuffer.allocate(1));
+        client.deleteObject(delete -> delete.bucket(bucket).key("store/hidden"));
+
+        assertThat(store.hiddenAmong(List.of("hidden", "never"))).containsExactly("hidden");
     }
 
     @Test

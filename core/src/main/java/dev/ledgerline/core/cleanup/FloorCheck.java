@@ -1,5 +1,6 @@
 package dev.ledgerline.core.cleanup;
 
+import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.replay.Roots;
@@ -59,6 +60,10 @@ final class FloorCheck {
             notePresentFloor();
         }
         Storage storage = table.storage();
+        // The table can do without a tombstone, and no older log could rebuild one.
+        layout.claims().stream()
+                .filter(Claim::isTombstone)
+                .forEach(claim -> settled.add(claim.ref().id()));
         for (RunRef run : layout.runs().toList()) {
             if (!run.isInline() && !settled.contains(run.id())) {
                 storage.runs().reopen(run).verifyChecksums(storage.resources().cores()::yieldToUrgent);

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.cluster;
 
+import dev.ledgerline.core.commit.ClaimCopies;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
@@ -10,7 +11,6 @@ import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.vacuum.ClaimCopies;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -109,7 +109,7 @@ public final class Committer {
             this.key = new KeySearch(table.storage(), request.key());
             this.refusal = new LastingRefusal(table.storage(), request);
             this.resolution = new Resolution(table.storage(), change);
-            this.vacuumed = new VacuumCheck(table, resolution.adds(), request.imported());
+            this.vacuumed = new VacuumCheck(table, change.adds(), resolution.adds());
             this.expiry = new Expiry(table.versions(), request.alteration());
             // A merge marked its runs as they were handed in, and commits once.
             this.singleUse = new SingleUse(table, request.merge() == null ? change : Change.EMPTY);

@@ -1,17 +1,22 @@
 package dev.ledgerline.core.commit;
 
 import dev.ledgerline.core.log.Claim;
-import dev.ledgerline.core.run.KeyMerge;
+import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.PathSet;
+import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Names;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -20,19 +25,19 @@ final class VacuumCheck {
     private static final int FILES_AT_ONCE = 1000;
 
     private final TableLog table;
+    private final List<RunRef> addRuns;
     private final PathSet adds;
-    private final boolean imported;
 
     /** The tombstones that are answered for. A later delete of the same file brings a new one. */
     private final Set<RunId> asked = new HashSet<>();
 
-    private final AtomicReference<@Nullable String> deleted = new AtomicReference<>();
+    private @Nullable String objection;
 
-    /** @param imported whether the files lie under another root, where vacuum deletes nothing */
-    VacuumCheck(TableLog table, PathSet adds, boolean imported) {
+    /** @param adds the paths of {@code addRuns} */
+    VacuumCheck(TableLog table, List<RunRef> addRuns, PathSet adds) {
         this.table = table;
+        this.addRuns = addRuns;
         this.adds = adds;
-        this.imported = imported;
     }
 
     /** Why the adds cannot follow {@code state}, or null if they can. */
@@ -42,18 +47,12 @@ final class VacuumCheck {
         if (claims.isEmpty()) {
             return null;
         }
-        adds.search(claims.stream().map(Claim::ref).toList());
-        for (RunRef tombstone : unasked(state)) {
-            lookForFiles(tombstone);
-            asked.add(tombstone.id());
-        }
-        if (claims.stream().anyMatch(claim -> !claim.isTombstone() && adds.meets(List.of(claim.ref())))) {
+        ask(unasked(state));
+        if (adds.meets(
+                refs(claims.stream().filter(claim -> !claim.isTombstone()).toList()))) {
             return "The commit adds a path whose file vacuum has claimed, and may delete at any time. Use a new name.";
         }
-        return deleted.get() == null
-                ? null
-                : "The commit adds '" + deleted.get()
-                        + "', whose file vacuum has deleted. Store it again, best under a new name.";
+        return objection;
     }
 
     /** Whether {@link #objectionIn} need not ask the store. */
@@ -61,30 +60,73 @@ final class VacuumCheck {
         return draft.layout().claims().isEmpty() || unasked(draft).isEmpty();
     }
 
-    private List<RunRef> unasked(TableState state) {
+    private List<Claim> unasked(TableState state) {
         return state.layout().claims().stream()
-                .filter(claim -> claim.isTombstone() && !imported && adds.size() > 0)
-                .map(Claim::ref)
-                .filter(tombstone -> !asked.contains(tombstone.id()))
+                .filter(claim -> claim.isTombstone()
+                        && adds.size() > 0
+                        && !asked.contains(claim.ref().id()))
                 .toList();
     }
 
-    private void lookForFiles(RunRef tombstone) {
-        RoaringBitmap rows = adds.rowsIn(tombstone);
-        if (rows.isEmpty()) {
+    private static List<RunRef> refs(List<Claim> claims) {
+        return claims.stream().map(Claim::ref).toList();
+    }
+
+    private void ask(List<Claim> tombstones) {
+        if (tombstones.isEmpty()) {
             return;
         }
-        KeyMerge paths = new KeyMerge(List.of(table.storage().openOnly(tombstone, rows)), 0);
-        for (long left = rows.getLongCardinality(); left > 0 && deleted.get() == null; left -= FILES_AT_ONCE) {
-            List<String> batch = new ArrayList<>();
-            while (batch.size() < Math.min(left, FILES_AT_ONCE) && paths.advance()) {
-                batch.add(paths.cursor().path());
+        Storage storage = table.storage();
+        try {
+            if (adds.meets(refs(tombstones))) {
+                PathSet deleted = new PathSet(
+                        storage,
+                        refs(tombstones).stream()
+                                .filter(tombstone -> !adds.rowsIn(tombstone).isEmpty())
+                                .map(tombstone -> storage.openOnly(tombstone, adds.rowsIn(tombstone)))
+                                .toList());
+                lookForFiles(deleted::rowsIn, "whose file vacuum has deleted");
             }
-            table.storage().resources().cores().forEachBlocking(batch.size(), i -> {
-                if (table.dataFiles().size(batch.get(i)) < 0) {
-                    deleted.set(batch.get(i));
-                }
-            });
+        } catch (CorruptException damage) {
+            if (tombstones.stream().noneMatch(one -> new ClaimCopies(storage).isLostTombstone(one, damage))) {
+                throw damage;
+            }
+            // A tombstone only says which files to look for.
+            lookForFiles(
+                    run -> RoaringBitmap.bitmapOfRange(0, run.rows()),
+                    "which has no file. Vacuum may have deleted it: its record, " + damage.objectName()
+                            + ", is damaged");
         }
+        tombstones.forEach(tombstone -> asked.add(tombstone.ref().id()));
+    }
+
+    private void lookForFiles(Function<RunRef, RoaringBitmap> rows, String ifAbsent) {
+        for (RunRef run : addRuns) {
+            EntryCursor entries = table.storage().runs().open(run).entries(rows.apply(run));
+            for (boolean more = entries.advance(); more && objection == null; ) {
+                List<String> batch = new ArrayList<>();
+                for (; more && batch.size() < FILES_AT_ONCE; more = entries.advance()) {
+                    // Vacuum deletes nothing under an imported root.
+                    if ((entries.flags() & RowBatch.EXTERNAL) == 0 && Names.isValid(entries.path())) {
+                        batch.add(entries.path());
+                    }
+                }
+                String absent = anyAbsent(batch);
+                if (absent != null) {
+                    objection = "The commit adds '" + absent + "', " + ifAbsent
+                            + ". Store it again, best under a new name.";
+                }
+            }
+        }
+    }
+
+    private @Nullable String anyAbsent(List<String> paths) {
+        AtomicReference<@Nullable String> absent = new AtomicReference<>();
+        table.storage().resources().cores().forEachBlocking(paths.size(), i -> {
+            if (table.dataFiles().size(paths.get(i)) < 0) {
+                absent.set(paths.get(i));
+            }
+        });
+        return absent.get();
     }
 }

@@ -5,7 +5,7 @@ import dev.ledgerline.core.run.RunRef;
 import java.time.Duration;
 
 /**
- * Paths whose files a vacuum may be deleting, and which therefore cannot be added. Or a <i>tombstone</i>: the paths whose
+ * Paths whose files a vacuum may be deleting, and which therefore cannot be added. Or a <i>tombstone</i>: some paths whose
  * files were deleted in one week, each of which can be added once it has a file again.
  *
  * <p>A tombstone is a spent claim whose id holds a mark and the week. So release 0.2 reads it, and refuses its paths.

@@ -10,6 +10,7 @@ import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -102,6 +103,24 @@ public final class CompactionPolicy {
                 .values();
     }
 
+    /**
+     * Those of {@code runs} that a new run of {@code newRows} takes in as it is written. Tiers are twofold here and
+     * hold one run each, so a row is rewritten at most once for every doubling.
+     */
+    public static <T> List<T> absorbedBy(long newRows, List<T> runs, ToLongFunction<T> rows) {
+        List<T> absorbed = new ArrayList<>();
+        long total = newRows;
+        for (T run : runs.stream().sorted(Comparator.comparingLong(rows)).toList()) {
+            long more = rows.applyAsLong(run);
+            if (doublings(more) > doublings(total) || total + more > LARGEST_RECORD_RUN_ROWS) {
+                break;
+            }
+            absorbed.add(run);
+            total += more;
+        }
+        return absorbed;
+    }
+
     /** Cuts {@code runs}, in order, into groups that one merge can take and that give at most {@code maxRows}. */
     public static <T> List<List<T>> windows(List<T> runs, ToLongFunction<T> rows, long maxRows) {
         List<List<T>> windows = new ArrayList<>();
@@ -147,6 +166,10 @@ public final class CompactionPolicy {
     }
 
     private static int tierOf(long rows) {
-        return (Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(rows, SMALLEST_TIER_ROWS))) / TIER_RATIO_BITS;
+        return doublings(rows) / TIER_RATIO_BITS;
+    }
+
+    private static int doublings(long rows) {
+        return Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(rows, SMALLEST_TIER_ROWS));
     }
 }

@@ -90,6 +90,11 @@ abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public List<String> hiddenAmong(List<String> absent) {
+        return inner.hiddenAmong(absent);
+    }
+
+    @Override
     public String location() {
         return inner.location();
     }

@@ -112,6 +112,11 @@ final class ScheduledStore extends ForwardingStore {
     }
 
     @Override
+    public List<String> hiddenAmong(List<String> absent) {
+        return absent.isEmpty() ? absent : once(absent.get(0), 0, () -> inner.hiddenAmong(absent));
+    }
+
+    @Override
     public boolean delete(List<String> names) {
         return once(names.isEmpty() ? "" : names.get(0), 0, () -> inner.delete(names));
     }

@@ -122,6 +122,11 @@ public interface Store {
         return null;
     }
 
+    /** Those of some absent objects that still take room, as older versions in a bucket do, until {@link #delete}. */
+    default List<String> hiddenAmong(List<String> absent) {
+        return List.of();
+    }
+
     /** The same store, with names relative to {@code folder}. Does no I/O. */
     default Store under(String folder) {
         return new FolderStore(this, Names.checked(folder));

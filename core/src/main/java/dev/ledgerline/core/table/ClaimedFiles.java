@@ -88,6 +88,10 @@ final class ClaimedFiles {
             List<String> rest =
                     paths.stream().filter(path -> !findings.containsKey(path)).toList();
             storage.resources().cores().forEachBlocking(rest.size(), i -> findings.put(rest.get(i), find(rest.get(i))));
+            List<String> absent = paths.stream()
+                    .filter(path -> findings.get(path) == absent() && Vacuum.isDataFile(path))
+                    .toList();
+            dataFiles.hiddenAmong(absent).forEach(path -> findings.put(path, Finding.DEAD));
         });
         return findings;
     }

@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * The part of a vacuum that deletes the files which a writer noted and never committed. That writer may only be paused,
@@ -86,10 +85,13 @@ final class Orphans {
     private List<String> storedAmong(List<String> paths) {
         boolean[] stored = new boolean[paths.size()];
         storage.resources().cores().forEachBlocking(stored.length, i -> stored[i] = dataFiles.size(paths.get(i)) >= 0);
-        return IntStream.range(0, stored.length)
-                .filter(i -> stored[i])
-                .mapToObj(paths::get)
-                .toList();
+        List<String> found = new ArrayList<>();
+        List<String> absent = new ArrayList<>();
+        for (int i = 0; i < stored.length; i++) {
+            (stored[i] ? found : absent).add(paths.get(i));
+        }
+        found.addAll(dataFiles.hiddenAmong(absent));
+        return found;
     }
 
     /** A directory store removes the temporary files of dead writers from each folder that it lists. */

@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunMerger;
@@ -11,6 +12,7 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,15 +31,30 @@ record Tombstones(TableLog table, Router router) {
         Storage storage = table.storage();
         TableState state = table.current();
         long nowMillis = table.clock().latestMillis();
-        List<RunRef> sameWeek = in(state)
+        List<RunRef> sameWeek = new ArrayList<>(in(state)
                 .filter(tombstone -> !isShortOfRoom && tombstone.weeksOld(nowMillis) == 0)
                 .map(Claim::ref)
-                .toList();
-        List<MaskedRun> all = new ArrayList<>(storage.openWhole(sameWeek));
+                .toList());
+        while (true) {
+            List<RunRef> absorbed = CompactionPolicy.absorbedBy(deleted.liveRows(), sameWeek, RunRef::rows);
+            try {
+                write(Claim.tombstoneId(storage.newId(state.slot()), nowMillis), deleted, absorbed);
+                return;
+            } catch (CorruptException damage) {
+                // A damaged tombstone stays by itself until it is mended or expires.
+                if (!sameWeek.removeIf(run -> run.id().equals(RunId.ofObject(damage.objectName())))) {
+                    throw damage;
+                }
+            }
+        }
+    }
+
+    private void write(RunId id, MaskedRun deleted, List<RunRef> absorbed) {
+        Storage storage = table.storage();
+        List<MaskedRun> all = new ArrayList<>(storage.openWhole(absorbed));
         all.add(deleted);
-        RunId id = Claim.tombstoneId(storage.newId(state.slot()), nowMillis);
         RunRef tombstone = storage.readBack(RunMerger.mergeAs(id, all, storage.runs()), Cores.Priority.BULK);
-        router.send(new Request.MakeClaim(sameWeek.stream().map(RunRef::id).toList(), tombstone));
+        router.send(new Request.MakeClaim(absorbed.stream().map(RunRef::id).toList(), tombstone));
     }
 
     void dropExpired() {

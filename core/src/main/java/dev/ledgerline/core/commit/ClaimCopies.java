@@ -1,4 +1,4 @@
-package dev.ledgerline.core.vacuum;
+package dev.ledgerline.core.commit;
 
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.run.RunRef;
@@ -33,9 +33,14 @@ public record ClaimCopies(Storage storage) {
                             .filter(name -> storage.store().size(name + SUFFIX) < 0)
                             .toList();
             if (!lacking.isEmpty()) {
-                storage.runs().reopen(run).verifyChecksums(() -> {});
                 try {
+                    verify(run);
                     lacking.forEach(name -> copy(name, name + SUFFIX));
+                } catch (CorruptException e) {
+                    if (!isLostTombstone(claim, e)) {
+                        throw e;
+                    }
+                    LOG.warn("{} Until this tombstone expires, commits look for each file that they add.", e.detail());
                 } catch (StoreException e) {
                     LOG.warn("A claim has no second copy yet: {}", e.detail());
                 }
@@ -43,20 +48,44 @@ public record ClaimCopies(Storage storage) {
         }
     }
 
+    /** Whether {@code damage} is to {@code claim}, and that is a tombstone which no copy can mend. */
+    public boolean isLostTombstone(Claim claim, CorruptException damage) {
+        return claim.isTombstone()
+                && holds(claim, damage.objectName())
+                && storage.store().size(damage.objectName() + SUFFIX) < 0;
+    }
+
     /** Puts the object of {@code damage} back, and returns false if it is no claim's or has no copy. */
     public boolean mend(CorruptException damage, TableState state) {
         String name = damage.objectName();
         Store store = storage.store();
-        boolean isClaim = state.layout().claims().stream()
-                .map(Claim::ref)
-                .anyMatch(run -> !run.isInline() && run.objectNames().contains(name));
-        if (!isClaim || store.size(name + SUFFIX) < 0) {
+        Claim claim = state.layout().claims().stream()
+                .filter(one -> holds(one, name))
+                .findAny()
+                .orElse(null);
+        if (claim == null || store.size(name + SUFFIX) < 0) {
             return false;
         }
         LOG.warn("{} Putting its copy back.", damage.detail());
         store.delete(List.of(name));
         copy(name + SUFFIX, name);
+        if (claim.isTombstone()) {
+            try {
+                verify(claim.ref());
+            } catch (CorruptException still) {
+                // The copy has no more to give, and commits do without the tombstone only once it is gone.
+                store.delete(List.of(name + SUFFIX));
+            }
+        }
         return true;
+    }
+
+    private static boolean holds(Claim claim, String object) {
+        return !claim.ref().isInline() && claim.ref().objectNames().contains(object);
+    }
+
+    private void verify(RunRef run) {
+        storage.runs().reopen(run).verifyChecksums(() -> {});
     }
 
     private void copy(String from, String to) {
