@@ -20,3 +20,19 @@ overloaded. Single waits reached 19 s.
 **Fix** None for these. `verify` now counts as upkeep, which leaves connections to requests but saves no processor time.
 
 **Test** `SuccessionTest.aBusyCoordinatorThatHasBeenAwayTakesOverWithinThreeSeconds`, which is expected to fail. It models the first cause.
+
+**Runs** All are `check/run local --partitions --minio … --seconds 170` on ten cores, with a load average of up to 190 on the
+machine's 32. None kept the 3 s, and none was made on a quiet machine. Those that ran to their end broke no other promise.
+
+| Code | Seed | Waits over 3 s | Longest |
+| --- | --- | --- | --- |
+| before these fixes | 70107 | not judged: stopped in its closing vacuum | 19.1 s |
+| with the backlog and vacuum fixed | 70107 | not judged: stopped for a heap dump | 5.9 s |
+| with all but the full checkpoint and the [cut-off successor](fault-during-takeover.md) | 70107 | 17 of 2,432, none in the first 135 s | 17.2 s |
+| with all | 70107 | 29 of 1,828 | 9.0 s |
+| with all | 91002 | 13 of 2,266 | 5.8 s |
+| with all | 91077 | 21 of 2,524 | 10.6 s |
+
+Six more runs of 70107 carried a stack sampler. One was stopped early, and the others had such waits too. The one of them that ran to its end also passed the limit
+on memory. The long waits of the last three runs were not traced. In one, the backlog of two returning followers seems to have
+stalled the sequencer, and in another a slot's write took 3.2 s.

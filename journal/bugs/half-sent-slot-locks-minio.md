@@ -18,7 +18,9 @@ leave half of it. `strace` showed the HTTP client writing up to 32 KiB at once; 
 
 MinIO tests a completion's condition only since 10 May 2024. So the check of the store now also tries to replace an object with a large one.
 
-**What remains** One write of up to 12 KiB is up to ten packets. If the network fails for good between two of them, the lock is held as before.
+With commits of 4,000 files, a cut amid a slot then cost 2.0 s, and none of 599 pauses left a slot locked, where 3 of 245 had.
+
+**What remains** One write of up to 12 KiB is up to ten packets. If the network fails for good between two of them, the lock is held as before: 30.6 s through a proxy that halves a small slot.
 `MINIO_IDLE_TIMEOUT=1s` bounds that: one failover then took 1.4 s.
 
 **Test** `MinioLockTest`, on a real MinIO; its case of a small object is expected to fail. It replaces a test that only modelled the
