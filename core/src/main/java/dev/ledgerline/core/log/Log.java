@@ -30,7 +30,7 @@ public final class Log {
     /** The most slots that a sequencer has in flight, and so the number that its successor fences. Part of the format. */
     public static final int MAX_IN_FLIGHT = 8;
 
-    private static final String SLOTS = "log/";
+    static final String SLOTS = "log/";
     private static final String MARKERS = "terms/";
     private static final Pattern SLOT_NAME = Pattern.compile(SLOTS + "\\d{12}/\\d{12}");
     private static final int SLOTS_PER_FOLDER = 4096;

@@ -4,7 +4,9 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,11 +84,32 @@ public final class Origin {
         return true;
     }
 
+    /** Whether slot 0 can be read from a log's folder, sound or not. */
+    public static boolean isIn(Store store) {
+        return readFirst(store, () -> store.read(Log.nameOf(0))) != null;
+    }
+
     private @Nullable Long read() {
         try {
-            Slot first = Envelope.SLOT.read(store, Log.nameOf(0), Slot.class);
+            Slot first = readFirst(store, () -> Envelope.SLOT.read(store, Log.nameOf(0), Slot.class));
             return first == null ? null : first.term();
         } catch (CorruptException e) {
+            return null;
+        }
+    }
+
+    /** A file that fails twice, in a folder that can be listed, counts as lost: a table can do without slot 0. */
+    private static <T> @Nullable T readFirst(Store store, Supplier<@Nullable T> read) {
+        try {
+            return read.get();
+        } catch (StoreException e) {
+            if (store.isRemote() || store.list(Log.SLOTS, "", 1).isEmpty()) {
+                throw e;
+            }
+        }
+        try {
+            return read.get();
+        } catch (StoreException again) {
             return null;
         }
     }

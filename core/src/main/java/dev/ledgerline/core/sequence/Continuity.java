@@ -1,14 +1,19 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import org.jspecify.annotations.Nullable;
 
 /** Tells whether the log in the store is still the one that this process has been following. Thread-safe. */
 final class Continuity {
     private final Log log;
     private final History history;
+    private volatile @Nullable Seen last;
+
+    private record Seen(long number, long term) {}
 
     Continuity(Log log, History history) {
         this.log = log;
@@ -19,6 +24,27 @@ final class Continuity {
     void check() {
         if (!log.origin().check() && log.list(0, 1).isEmpty() && !history.hasRoots()) {
             log.origin().abandon();
+        }
+    }
+
+    /** Copies of one table share their origin. Gives it up if the folder now holds one that went another way. */
+    void checkLastSlot(TableState end) {
+        try {
+            Seen seen = last;
+            if (seen == null || seen.number() != end.slot()) {
+                Slot known = log.read(end.slot());
+                if (known == null) {
+                    return;
+                }
+                seen = new Seen(known.number(), known.term());
+                last = seen;
+            }
+            Slot stored = log.readStored(end.slot());
+            if (stored != null && stored.term() != seen.term()) {
+                log.origin().abandon();
+            }
+        } catch (CorruptException e) {
+            // Damage does not show whose slot it was.
         }
     }
 

@@ -323,11 +323,13 @@ public final class Head {
             origin.requireSame();
         }
         origin.learn();
+        // Another thread may learn of a log that begins after this one has found none.
+        boolean hadBegun = origin.known() != null;
         TableState end = history.newest(blank.upkeep().damaged(), Set.of());
         if (end.slot() >= 0) {
             // The log may have begun meanwhile.
             origin.learn();
-        } else if (origin.known() != null) {
+        } else if (hadBegun) {
             origin.abandon();
         }
         origin.requireNotGone();
@@ -340,6 +342,9 @@ public final class Head {
         boolean checksFirst = surveys || isDropped;
         if (checksFirst) {
             continuity.check();
+        }
+        if (isDropped) {
+            continuity.checkLastSlot(known);
         }
         requireSameLog(known);
         if (isDropped) {

@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Origin;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
@@ -124,7 +125,7 @@ final class TableFinder {
     /** Slot 0 is a fence, so it is never deleted. */
     boolean hasLog(String name) {
         Store folder = root.under(name).under(Storage.FOLDER);
-        return folder.read(Log.nameOf(0)) != null || !folder.list("", "", 1).isEmpty();
+        return Origin.isIn(folder) || !folder.list("", "", 1).isEmpty();
     }
 
     /** A table that cannot be read counts, so that it cannot hide the others. Its own calls report the cause. */

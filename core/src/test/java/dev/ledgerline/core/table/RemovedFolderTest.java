@@ -9,13 +9,17 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.sequence.Head;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -111,6 +115,75 @@ class RemovedFolderTest {
 
         assertRefused(ErrorCode.BUSY, follower::version);
         follower.assertCurrent();
+    }
+
+    @Test
+    void aLogThatBeginsDuringALookIsNotTakenForRemoved() {
+        for (int skipped = 0; ; skipped++) {
+            String name = "new" + skipped;
+            Node node = cluster.start();
+            Head head =
+                    TableLog.open(node.store, name, node.resources.resources()).head();
+            AtomicBoolean met = new AtomicBoolean();
+            node.store.at(skipped, Kind.ANSWER.of(name), () -> {
+                met.set(true);
+                cluster.start().ledger.create(name, Cluster.DEFINITION);
+                head.look();
+            });
+
+            assertThatCode(head::look).doesNotThrowAnyException();
+
+            if (!met.get()) {
+                assertThat(skipped).isPositive();
+                return;
+            }
+            assertThat(head.current().exists()).isTrue();
+        }
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void aNewerCopyOfADroppedTableIsServedInItsPlace(boolean remote) {
+        assertServesCopyThatWentOnBy(20, remote);
+    }
+
+    @Test
+    @KnownBug("second-copy-of-a-dropped-table")
+    void soIsOneWithAShorterLog() {
+        assertServesCopyThatWentOnBy(1, false);
+    }
+
+    private void assertServesCopyThatWentOnBy(int commits, boolean remote) {
+        cluster.start().append(2);
+        try (Cluster original = cluster.fork()) {
+            original.start().append(commits);
+            Node node = start(remote, "a");
+            fill(node, 3);
+            node.table().drop();
+            cluster.store.objects().delete(cluster.objects(""));
+            original.objects("").forEach(name -> cluster.store
+                    .objects()
+                    .create(name, ByteBuffer.wrap(original.store.objects().read(name))));
+
+            assertRefused(ErrorCode.BUSY, node::version);
+            assertThat(node.files(At.newest())).isEqualTo(original.model.newest());
+            assertThat(node.table().verify().problems()).isEmpty();
+        }
+    }
+
+    @Test
+    void aFirstSlotThatCannotBeReadStopsNoTable() {
+        Node running = cluster.start();
+        running.append(7);
+        Node fresh = cluster.start();
+
+        for (Node node : List.of(running, fresh)) {
+            node.store.failAlways(Kind.READ.of(Log.nameOf(0)));
+            node.append(2);
+            node.assertCurrent();
+        }
+
+        cluster.assertDurable();
     }
 
     @Test
