@@ -15,8 +15,8 @@ application has removed files since the read, it states none, since its rows may
 **Test.** `ReadsOfTheTargetTest.twoPlainAppendsOfAnAbsentKeyNeverLeaveItTwice`, whose winner is now another process, and
 `appendsFromOneCheckpointPassEachOtherAndOthersAppends`.
 
-**Cost.** Such an append can get `conflict` from another application's merge or delete, and shows as `merge` in the history. Two
-threads of one application are not checked against each other.
+**Cost.** Such an append can get `conflict` from another application's merge or delete, and shows as `merge` in the history. It is
+refused if the versions since its read have expired. Some appends are [still not checked](spark-stale-rows-that-pass-for-new.md).
 
 **Tried and failed.** Counting the application's own commits. A job that kept rows, deleted them and appended them again was left
 without them.

@@ -13,15 +13,14 @@ that RDD is itself checkpointed.
 
 **Fix.** One guard in place of more tracing. `TableMemory` keeps each read whose rows left Spark's sight, and the
 application's own versions. A statement with rows of unknown origin is refused if what such a read saw had changed before the
-statement's own version. A read stops counting for later frames once the program has read the same again. After a refusal any new read
-will do, or `REFRESH TABLE`, so no conflict repeats for ever.
+statement's own version. [A later fix](spark-guard-missed-reads-and-ended-early.md) says
+which reads count, and until when.
 
 **Test.** `UntracedRowsTest`. It replaces two tests that expected the appended row to be kept without a conflict.
 
 **Cost.** An overwrite or a `MERGE` of unrelated rows from the program can get `conflict`, if the application has collected rows
 of the table and another has changed them since. The check reads the history since then, and two plans for each stretch of others'
-commits. Past 100 stretches, or the retention, it refuses unseen. Rows that come back from files or another table, or as
-literals, are new rows, and collected rows are not guarded against their own application's later statements.
+commits. Past 100 stretches, or the retention, it refuses unseen. Some rows [still pass for new](spark-stale-rows-that-pass-for-new.md).
 
 **Tried and failed.** By reasoning only. Taking the last version that the application read as the one to replace would keep rows
 that an overwrite with unrelated data must remove, and any `count()` in between would hide the loss.

@@ -9,6 +9,7 @@ import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.core.sort.Change;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.Function;
@@ -34,8 +35,7 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
         String author = SparkSession.active().sparkContext().sparkUser();
         CommitResult result;
         try {
-            result = table.client()
-                    .commitForResult(Actions.handle(change.toBytes()), effect.stateIn(options.withAuthor(author)));
+            result = send(change, options.withAuthor(author));
         } catch (Refusal refusal) {
             // After any other failure the commit may yet land, and would need its files.
             if (refusal.code() == ErrorCode.CONFLICT && !refusal.followsLostReply()) {
@@ -54,11 +54,26 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
                 new TableStore(table).discard(written);
             }
         } else {
+            new TableStore(table).withdraw(Handle.notes(written));
+        }
+    }
+
+    private CommitResult send(Change change, CommitOptions options) {
+        TableMemory memory = Provenance.memory(table);
+        Lock turn = memory.turnToCommit(effect.passesOwn());
+        turn.lock();
+        try {
+            CommitResult result = table.client()
+                    .commitForResult(
+                            Actions.handle(change.toBytes()),
+                            effect.after(memory, table).stateIn(options));
             // A stream runs beside the program, like another writer.
             if (options.app() == null) {
-                Provenance.memory(table).committed(result.version(), change.removeCount() > 0);
+                memory.committed(result.version(), change.removeCount() > 0);
             }
-            new TableStore(table).withdraw(Handle.notes(written));
+            return result;
+        } finally {
+            turn.unlock();
         }
     }
 

@@ -2,8 +2,10 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.LedgerlineException;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,72 +15,67 @@ import org.jspecify.annotations.Nullable;
  * removing it for old ones, so the statement is refused.
  */
 final class EarlierRows {
+    private static final Set<String> ROUNDS = Set.of("overwrite", "merge");
+
     private final TableRef table;
     private final TableMemory memory;
     private final List<TableMemory.Held> looks;
+
+    /** Many looks have been checked up to the same version. */
+    private final Map<Question, Changes> asked = new HashMap<>();
+
+    private record Question(long since, Source.Way way, boolean isUsed, boolean withAppends) {}
 
     /** @param table at the version whose files the statement replaces */
     EarlierRows(TableRef table) {
         this.table = table;
         this.memory = Provenance.memory(table);
-        this.looks = memory.use(RunningStatement.untraced(table));
+        this.looks = memory.behind(RunningStatement.untraced(table));
     }
 
-    /** For a statement that keeps appended rows, or has read them. */
-    void requireUnchanged() {
+    /** For a statement that has read the files that it replaces. */
+    EarlierRows requireUnchanged() {
         for (TableMemory.Held held : looks) {
-            Predicate<CommitInfo> counts = countsFor(held.look()).and(commit -> !Changes.isAppend(commit));
-            if (Changes.since(held.unchangedUntil, table, counts)
-                    .mayTouch(held.look().where())) {
+            if (changes(held, held.unchangedUntil, false).mayTouch(held.look().where())) {
                 throw refusal(held.look());
             }
             held.unchangedUntil = Math.max(held.unchangedUntil, table.version());
         }
+        return this;
     }
 
-    /** For a statement that removes the files of {@code where} unread. */
-    void requireComplete(@Nullable String where) {
+    /** For a statement that removes the rows of {@code where} which it is not given. */
+    EarlierRows requireComplete(@Nullable String where) {
         for (TableMemory.Held held : looks) {
-            Changes changes = Changes.since(held.completeUntil, table, countsFor(held.look()));
+            Changes changes = changes(held, held.completeUntil, true);
             if (changes.isEmpty()) {
                 held.completeUntil = Math.max(held.completeUntil, table.version());
             } else if (changes.mayTouch(Read.both(where, held.look().where()))) {
                 throw refusal(held.look());
             }
         }
+        return this;
     }
 
-    /** A program knows what it has written since it collected rows. It cannot know when an RDD has read its own. */
-    private Predicate<CommitInfo> countsFor(Look look) {
-        return commit -> look.way() == Source.Way.RDD || !memory.isOwn(commit.version());
+    /** Comes after the last check. */
+    void letThrough() {
+        looks.forEach(held -> held.isUsed = true);
+    }
+
+    private Changes changes(TableMemory.Held held, long since, boolean withAppends) {
+        return asked.computeIfAbsent(
+                new Question(since, held.look().way(), held.isUsed, withAppends),
+                question -> Changes.since(since, table, commit -> counts(commit, question)));
     }
 
     /**
-     * An append conflicts on what its rows read, but not with its own application. Once that has removed files, these
-     * rows may be the only copy of theirs, so nothing stops them.
+     * A program knows what it has written since it collected rows. It cannot know when an RDD has read its own, but a loop
+     * of overwrites or merges must pass its earlier rounds.
      */
-    Effect appending() {
-        long read = RunningStatement.read(table).map(Read::oldest).orElse(Long.MAX_VALUE);
-        if (memory.lastOwnRemoval() > read) {
-            return Effect.append();
-        }
-        Predicate<CommitInfo> counts = commit -> !memory.isOwn(commit.version()) && !Changes.isAppend(commit);
-        for (TableMemory.Held held : looks) {
-            Look look = held.look();
-            if (look.way() == Source.Way.RDD && memory.lastOwnRemoval() <= look.version()) {
-                if (Changes.since(look.version(), table, counts).mayTouch(look.where())) {
-                    throw refusal(look);
-                }
-                read = Math.min(read, table.version());
-            }
-        }
-        if (read == Long.MAX_VALUE) {
-            return Effect.append();
-        }
-        long own = Math.max(read, memory.lastOwn());
-        // If others have come between, the coordinator finds the conflict and words it.
-        return Effect.appendAfterReading(
-                Changes.since(read, table.at(own), counts).isEmpty() ? own : read);
+    private boolean counts(CommitInfo commit, Question question) {
+        boolean isEarlierRound = question.isUsed() && ROUNDS.contains(commit.operation());
+        return (question.withAppends() || !Changes.isAppend(commit))
+                && (!memory.isOwn(commit.version()) || (question.way() == Source.Way.RDD && !isEarlierRound));
     }
 
     private LedgerlineException refusal(Look look) {
@@ -86,7 +83,7 @@ final class EarlierRows {
         return LedgerlineException.conflict(
                 "This application read " + table.name() + " at version " + look.version() + ", and that read is out of"
                         + " date. Spark cannot tell whether these rows were made from it, so later writes might be lost."
-                        + " Nothing was committed. If they were, read the table again and make them anew. If not, run"
+                        + " Nothing was committed. If they were, repeat that read and make them anew. If not, run"
                         + " REFRESH TABLE on it and repeat the statement.",
                 table.version());
     }

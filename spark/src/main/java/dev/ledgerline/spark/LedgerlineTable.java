@@ -140,13 +140,14 @@ final class LedgerlineTable
         return new LedgerlineWrite(this, info, this::appending);
     }
 
-    /** Spark runs a MERGE that only inserts as an append, which shows only in that it scans its own target. */
+    /**
+     * Only a read that the rows are known to come from can stop an append. Spark runs a MERGE that only inserts as an
+     * append, which shows only in that it scans its own target.
+     */
     private Effect appending() {
-        if (!RunningStatement.scans(ref)) {
-            return new EarlierRows(ref).appending();
-        }
         return RunningStatement.read(ref)
-                .map(read -> Effect.appendAfterReading(read.oldest()))
+                .map(Read::oldest)
+                .map(RunningStatement.scans(ref) ? Effect::appendAfterReading : Effect::appendOfKeptRows)
                 .orElseGet(Effect::append);
     }
 
@@ -173,9 +174,10 @@ final class LedgerlineTable
      * other, an append in between would be lost or doubled.
      */
     Effect overwriting(Predicate[] predicates) {
+        String where = new Conditions(layout).toSql(predicates);
         Read read = RunningStatement.read(ref).orElse(null);
         if (read == null) {
-            new EarlierRows(ref).requireComplete(new Conditions(layout).toSql(predicates));
+            new EarlierRows(ref).requireComplete(where).letThrough();
             return removing("overwrite", ref, predicates);
         }
         if (read.oldest() != read.newest()) {
@@ -185,7 +187,10 @@ final class LedgerlineTable
                             + " committed. Make them again from one version.",
                     read.newest());
         }
-        new EarlierRows(ref.at(read.oldest())).requireUnchanged();
+        new EarlierRows(ref.at(read.oldest()))
+                .requireUnchanged()
+                .requireComplete(where)
+                .letThrough();
         return removing("overwrite", ref.at(read.oldest()), predicates).alsoReading(read);
     }
 

@@ -16,6 +16,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.apache.spark.SparkContext;
+import org.apache.spark.SparkContext$;
 import org.apache.spark.rdd.CheckpointRDD;
 import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
@@ -23,6 +24,7 @@ import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.scheduler.SparkListenerJobStart;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
@@ -38,6 +40,7 @@ import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.storage.RDDInfo;
+import scala.Option;
 
 /**
  * Finds the versions of tables that a query's rows were made from, apart from time travel.
@@ -52,8 +55,11 @@ final class Provenance extends SparkListener {
     /** Spark's names for the executions that turn a query into an RDD. */
     private static final Set<String> MAKE_RDDS = Set.of("checkpoint", "localCheckpoint", "rdd");
 
-    /** And for those whose rows the program can take. */
-    private static final Pattern HAND_OVER_ROWS = Pattern.compile("(collect|head|tail|to.*Iterator|reduce|rdd).*");
+    /** For those that are known to give the program no rows. */
+    private static final Set<String> KEEP_ROWS = Set.of("checkpoint", "localCheckpoint", "count", "isEmpty");
+
+    /** And for those that are known to give it their whole result. */
+    private static final Pattern COLLECT = Pattern.compile("(collect|head|tail).*");
 
     private static final long LONGEST_WAIT_SECONDS = 60;
 
@@ -80,10 +86,16 @@ final class Provenance extends SparkListener {
         if (table.isTimeTravel()) {
             return;
         }
-        memory.scanning(table.version());
-        if (RunningStatement.find().isEmpty()) {
+        memory.scanning(
+                table.version(), Source.Way.DRIVER, NamedExpression.newExprId().id());
+        memory.scanning(
+                table.version(),
+                Source.Way.RDD,
+                SparkSession.active().sparkContext().newRddId());
+        // The code of a foreachBatch runs inside its batch's execution.
+        if (RunningStatement.find().map(IncrementalExecution.class::isInstance).orElse(true)) {
             for (Source.Way way : Source.Way.values()) {
-                memory.add(new Look(way, table.version(), files.where(), Set.of(columns.fieldNames()), false));
+                memory.add(Look.unannounced(way, table.version(), files.where(), Set.of(columns.fieldNames())));
             }
         }
     }
@@ -123,13 +135,11 @@ final class Provenance extends SparkListener {
         return leaf instanceof LocalRelation rows && rows.origin().line().isEmpty();
     }
 
-    private static Source untraced(Source.Way way, LeafNode leaf) {
-        return new Source.Untraced(
-                way,
-                Trees.list(((org.apache.spark.sql.catalyst.plans.logical.LogicalPlan) leaf).output()).stream()
-                        .mapToLong(column -> column.exprId().id())
-                        .max()
-                        .orElse(Long.MAX_VALUE));
+    private static long madeAt(LeafNode leaf) {
+        return Trees.list(((org.apache.spark.sql.catalyst.plans.logical.LogicalPlan) leaf).output()).stream()
+                .mapToLong(column -> column.exprId().id())
+                .max()
+                .orElse(Long.MAX_VALUE);
     }
 
     static boolean readsRdds(QueryExecution query) {
@@ -157,18 +167,18 @@ final class Provenance extends SparkListener {
             if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof LedgerlineTable table) {
                 sources.add(table.ref());
             } else if (leaf instanceof LogicalRDD rows) {
-                addSources(leaf, rows.rdd(), sources);
+                addSources(madeAt(leaf), rows.rdd(), sources);
             } else if (leaf instanceof ExternalRDD<?> objects) {
-                addSources(leaf, objects.rdd(), sources);
+                addSources(madeAt(leaf), objects.rdd(), sources);
             } else if (isFromProgram(leaf)) {
-                sources.add(untraced(Source.Way.DRIVER, leaf));
+                sources.add(new Source.Untraced(Source.Way.DRIVER, madeAt(leaf)));
             }
         }
         sources.removeIf(source -> source instanceof TableRef table && table.isTimeTravel());
         return sources;
     }
 
-    private void addSources(LeafNode leaf, RDD<?> rows, Set<Source> sources) {
+    private void addSources(long frameMadeAt, RDD<?> rows, Set<Source> sources) {
         Set<Integer> seen = new HashSet<>();
         Deque<RDD<?>> lineage = new ArrayDeque<>(List.of(rows));
         while (!lineage.isEmpty()) {
@@ -185,15 +195,15 @@ final class Provenance extends SparkListener {
                 sources.add(slice.table());
             }
             if (rdd instanceof ParallelCollectionRDD) {
-                sources.add(untraced(Source.Way.DRIVER, leaf));
+                sources.add(new Source.Untraced(Source.Way.DRIVER, frameMadeAt));
             } else if (rdd instanceof SQLExecutionRDD query && !isNoted(query.sqlRDD())) {
-                sources.add(untraced(Source.Way.RDD, leaf));
+                sources.add(new Source.Untraced(Source.Way.RDD, rdd.id()));
             }
             for (var parent : Trees.list(rdd.dependencies())) {
                 lineage.push(parent.rdd());
                 if (parent.rdd() instanceof CheckpointRDD && !isNoted(rdd)) {
-                    sources.add(untraced(Source.Way.DRIVER, leaf));
-                    sources.add(untraced(Source.Way.RDD, leaf));
+                    sources.add(new Source.Untraced(Source.Way.DRIVER, frameMadeAt));
+                    sources.add(new Source.Untraced(Source.Way.RDD, rdd.id()));
                 }
             }
         }
@@ -214,6 +224,28 @@ final class Provenance extends SparkListener {
                 job.properties() == null ? null : job.properties().getProperty(SQLExecution.EXECUTION_ID_KEY());
         if (execution != null) {
             lastJobByExecution.put(execution, rdds);
+        } else {
+            lookThrough(rdds);
+        }
+    }
+
+    /** A job outside any query can hand over what a checkpoint or a cache holds, and plans no scan for that. */
+    private void lookThrough(List<RDDInfo> job) {
+        Set<Source> sources = new HashSet<>();
+        for (RDDInfo rdd : job) {
+            sources.addAll(sourcesByRdd.getOrDefault(rdd.id(), Set.of()));
+            Option<RDD<?>> stored = SparkContext$.MODULE$.getActive().flatMap(spark -> spark.persistentRdds()
+                    .get(rdd.id()));
+            if (stored.isDefined()) {
+                addSources(Long.MAX_VALUE, stored.get(), sources);
+            }
+        }
+        for (Source source : sources) {
+            if (source instanceof TableRef table && !table.isTimeTravel()) {
+                for (Source.Way way : Source.Way.values()) {
+                    memoryOf(table).add(Look.unannounced(way, table.version(), null, null));
+                }
+            }
         }
     }
 
@@ -228,19 +260,19 @@ final class Provenance extends SparkListener {
                 note(end.qe().executedPlan().execute().id(), sourcesOf(end.qe()));
                 passDown(lastJob == null ? List.of() : lastJob);
             }
-            if (end.executionFailure().isEmpty() && handsOverRows(end)) {
+            if (end.executionFailure().isEmpty() && mayHandOverRows(end)) {
+                boolean isCollected = end.executionName().exists(COLLECT.asMatchPredicate()::test);
                 for (Source source : sourcesOf(end.qe())) {
                     if (source instanceof TableRef table) {
-                        memoryOf(table).add(Scans.look(end.qe(), table));
+                        memoryOf(table).add(Scans.look(end.qe(), table, isCollected));
                     }
                 }
             }
         }
     }
 
-    /** PySpark's {@code toLocalIterator} has no name. */
-    private static boolean handsOverRows(SparkListenerSQLExecutionEnd end) {
-        return end.executionName().forall(name -> HAND_OVER_ROWS.matcher(name).matches())
+    private static boolean mayHandOverRows(SparkListenerSQLExecutionEnd end) {
+        return !end.executionName().exists(KEEP_ROWS::contains)
                 && !(end.qe() instanceof IncrementalExecution)
                 && !end.qe().analyzed().exists(Command.class::isInstance)
                 && !Scans.onlyPrints(end.qe());

@@ -120,7 +120,11 @@ final class Rewrite implements RowLevelOperation {
             throw LedgerlineException.badRequest("Spark ran this statement without the optimizer rule "
                     + Replanning.class.getName() + ", so its source may have varied. Nothing was committed.");
         }
-        new EarlierRows(table.ref()).requireUnchanged();
+        EarlierRows earlier = new EarlierRows(table.ref()).requireUnchanged();
+        if (read != null && RunningStatement.changesRowsThatItsSourceLacks()) {
+            earlier.requireComplete(read.files().where());
+        }
+        earlier.letThrough();
         Effect own = read == null ? withoutScan() : replacing(read.files());
         return RunningStatement.read(table.ref()).map(own::alsoReading).orElse(own);
     }

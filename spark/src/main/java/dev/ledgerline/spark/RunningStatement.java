@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -28,6 +29,12 @@ final class RunningStatement {
                 .anyMatch(relation -> relation.table() instanceof LedgerlineTable source
                         && source.ref().id().equals(table.id())
                         && !source.ref().isTimeTravel());
+    }
+
+    /** Whether it is a MERGE with WHEN NOT MATCHED BY SOURCE. */
+    static boolean changesRowsThatItsSourceLacks() {
+        return Trees.nodes(find().orElseThrow().normalized(), MergeRows.class).stream()
+                .anyMatch(merge -> merge.notMatchedBySourceInstructions().nonEmpty());
     }
 
     /**

@@ -1,21 +1,26 @@
 package dev.ledgerline.spark;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.ToPrettyString;
-import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
-import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
+import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.Sort;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.execution.ExternalRDD;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.jspecify.annotations.Nullable;
+import scala.Option;
 
 /** Which files and columns of a table a query has read. */
 final class Scans {
@@ -40,17 +45,47 @@ final class Scans {
                 .anyMatch(step -> step.expressions().exists(column -> column.exists(ToPrettyString.class::isInstance)));
     }
 
-    /** What a query that was collected has shown the program. */
-    static Look look(QueryExecution query, TableRef table) {
+    /** @param isCollected whether the program is known to have got the query's whole result */
+    static Look look(QueryExecution query, TableRef table, boolean isCollected) {
+        LogicalPlan plan = query.normalized();
+        List<LogicalPlan> steps = Trees.nodes(plan, LogicalPlan.class);
         List<PlanScan> scans = of(query, table);
-        Set<String> columns = (scans.isEmpty()
-                        ? Stream.of(query.analyzed().schema())
-                        : scans.stream().map(PlanScan::readSchema))
-                .flatMap(schema -> Stream.of(schema.fieldNames()))
-                .collect(Collectors.toSet());
-        boolean givesRows = Trees.nodes(query.optimizedPlan(), LogicalPlan.class).stream()
-                .noneMatch(step -> step instanceof Aggregate || step instanceof GlobalLimit);
-        return new Look(Source.Way.DRIVER, table.version(), where(query, table), columns, givesRows);
+        Set<String> columns = scans.isEmpty() || Provenance.readsRdds(query)
+                ? null
+                : scans.stream()
+                        .flatMap(scan -> Stream.of(scan.readSchema().fieldNames()))
+                        .collect(Collectors.toSet());
+        Look.Gave gave = isCollected && !Provenance.readsRdds(query) ? Look.Gave.RESULT : Look.Gave.UNKNOWN;
+        if (isCollected && steps.stream().allMatch(Scans::keepsEveryRow)) {
+            gave = Look.Gave.TABLE;
+            Set<String> shown = Set.copyOf(List.of(plan.schema().fieldNames()));
+            columns = shown.containsAll(
+                            List.of(steps.get(steps.size() - 1).schema().fieldNames()))
+                    ? null
+                    : shown;
+        }
+        int shape = steps.stream().map(LogicalPlan::nodeName).toList().hashCode();
+        return new Look(Source.Way.DRIVER, table.version(), where(query, table), columns, hash(plan), shape, gave);
+    }
+
+    private static boolean keepsEveryRow(LogicalPlan step) {
+        return step instanceof DataSourceV2Relation
+                || step instanceof SubqueryAlias
+                || step instanceof Sort
+                || (step instanceof Project project && project.projectList().forall(Attribute.class::isInstance));
+    }
+
+    /** The same for the same query at another version, or over another checkpoint. */
+    private static int hash(LogicalPlan plan) {
+        List<String> tables = Trees.nodes(plan, DataSourceV2Relation.class).stream()
+                .map(DataSourceV2Relation::name)
+                .toList();
+        LogicalPlan bare = plan.transformUpWithSubqueries(Trees.<LogicalPlan, LogicalPlan>each(
+                LogicalPlan.class,
+                step -> step instanceof DataSourceV2Relation || step instanceof LogicalRDD
+                        ? new LocalRelation(step.output(), Trees.seq(List.of()), false, Option.empty())
+                        : step));
+        return Objects.hash(tables, bare.semanticHash());
     }
 
     private static List<PlanScan> of(QueryExecution query, TableRef table) {

@@ -14,7 +14,8 @@ sealed interface Source permits TableRef, Source.Untraced {
     /**
      * Rows that may have been made from any table.
      *
-     * @param madeAt an expression id of their frame. Spark counts those up, so it tells what was read before
+     * @param madeAt an expression id of their frame, or the id of their RDD if that is their way. Spark counts both
+     *     up, so it tells what was read before
      */
     record Untraced(Way way, long madeAt) implements Source {}
 }

@@ -2,11 +2,15 @@ package dev.ledgerline.spark;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -25,7 +29,9 @@ final class TableMemory {
         /** The version of the look that took its place. */
         private long replacedAt = Long.MAX_VALUE;
 
-        private boolean isUsed;
+        /** Whether an overwrite or a MERGE that may rest on it has been let through. */
+        volatile boolean isUsed;
+
         private boolean isRefused;
 
         /** Up to these versions, other writers are known to have changed none of its rows, and to have added none. */
@@ -43,29 +49,35 @@ final class TableMemory {
             return look;
         }
 
-        private boolean yieldsTo(Look later) {
+        /** An RDD is as old as the last scan before it. A job that has written and asks again is in its next round. */
+        private boolean yieldsTo(Look later, boolean isRetry) {
             return later.version() > look.version()
-                    && ((isRefused && later.way() == look.way())
-                            || (later.showsAsMuchAs(look) && (isUsed || later.hasTheRowsOf(look))));
+                    && later.way() == look.way()
+                    && (look.way() == Source.Way.RDD
+                            || later.givesAgain(look)
+                            || (isUsed && later.query() == look.query())
+                            || (isRefused && isRetry));
         }
     }
 
     private final List<Held> looks = new ArrayList<>();
 
-    /** The newest version that had been scanned, by the expression id that was due then. */
-    private final NavigableMap<Long, Long> scanned = new TreeMap<>();
+    /** The newest version that had been scanned, by the {@link Source.Untraced#madeAt} that was due then. */
+    private final Map<Source.Way, NavigableMap<Long, Long>> scanned = new EnumMap<>(Source.Way.class);
 
+    private final ReadWriteLock commits = new ReentrantReadWriteLock();
     private final Roaring64NavigableMap ownVersions = new Roaring64NavigableMap();
     private long lastOwn;
     private long lastOwnRemoval;
 
-    synchronized void scanning(long version) {
-        if (scanned.isEmpty() || version > scanned.lastEntry().getValue()) {
-            scanned.put(NamedExpression.newExprId().id(), version);
+    synchronized void scanning(long version, Source.Way way, long now) {
+        NavigableMap<Long, Long> versions = scanned.computeIfAbsent(way, unused -> new TreeMap<>());
+        if (versions.isEmpty() || version > versions.lastEntry().getValue()) {
+            versions.put(now, version);
         }
-        if (scanned.size() > MOST_KEPT) {
-            Map.Entry<Long, Long> first = scanned.pollFirstEntry();
-            scanned.put(first.getKey(), scanned.pollFirstEntry().getValue());
+        if (versions.size() > MOST_KEPT) {
+            Map.Entry<Long, Long> first = versions.pollFirstEntry();
+            versions.put(first.getKey(), versions.pollFirstEntry().getValue());
         }
     }
 
@@ -74,8 +86,12 @@ final class TableMemory {
     }
 
     synchronized void add(Look look) {
+        boolean isRetry = looks.stream()
+                .anyMatch(held -> held.isRefused && held.look.way() == look.way() && held.look.shape() == look.shape());
         for (Held held : looks) {
-            if (held.yieldsTo(look)) {
+            if (held.look.equals(look)) {
+                held.replacedAt = Long.MAX_VALUE;
+            } else if (held.yieldsTo(look, isRetry)) {
                 held.replacedAt = Math.min(held.replacedAt, look.version());
             }
         }
@@ -107,30 +123,34 @@ final class TableMemory {
         }
     }
 
-    /** The looks that these rows may have been made from. From now on, a read of other rows can replace them. */
-    synchronized List<Held> use(Collection<Source.Untraced> rows) {
-        List<Held> used = looks.stream()
+    /** The looks that these rows may have been made from. */
+    synchronized List<Held> behind(Collection<Source.Untraced> rows) {
+        return looks.stream()
                 .filter(held -> rows.stream().anyMatch(some -> mayRestOn(some, held)))
                 .toList();
-        used.forEach(held -> held.isUsed = true);
-        return used;
     }
 
     private boolean mayRestOn(Source.Untraced rows, Held held) {
-        Map.Entry<Long, Long> newest = scanned.floorEntry(rows.madeAt());
+        Map.Entry<Long, Long> newest = scanned.getOrDefault(rows.way(), Collections.emptyNavigableMap())
+                .floorEntry(rows.madeAt());
         return rows.way() == held.look.way()
                 && newest != null
                 && held.look.version() <= newest.getValue()
                 && newest.getValue() < held.replacedAt;
     }
 
-    /** The program is being told that its looks are out of date, so any new one will replace them. */
+    /** The program is being told that its looks are out of date, so they all end once it repeats one. */
     synchronized void refuse() {
         looks.forEach(held -> held.isRefused = true);
     }
 
     synchronized void forgetRefused() {
         looks.removeIf(held -> held.isRefused);
+    }
+
+    /** Held from before a commit until it is noted. One that must know all of the application's own runs alone. */
+    Lock turnToCommit(boolean alone) {
+        return alone ? commits.writeLock() : commits.readLock();
     }
 
     synchronized void committed(long version, boolean removes) {

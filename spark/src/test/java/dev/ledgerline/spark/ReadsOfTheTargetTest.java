@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import java.nio.file.Files;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
@@ -180,6 +185,24 @@ class ReadsOfTheTargetTest extends OnSpark {
         kept.filter("id = 3").write().insertInto(table);
 
         assertThat(ids(table)).containsExactly(1, 1, 3, 3, 4, 5, 7, 7);
+    }
+
+    @Test
+    void threadsThatAppendFromOneCheckpointPassEachOther() throws Exception {
+        String table = newTable();
+        Dataset<Row> kept = spark.table(table).filter("id = 1").localCheckpoint();
+        Callable<Object> append = Executors.callable(() -> kept.write().insertInto(table));
+
+        ExecutorService threads = Executors.newFixedThreadPool(8);
+        try {
+            for (Future<Object> done : threads.invokeAll(Collections.nCopies(40, append))) {
+                done.get();
+            }
+        } finally {
+            threads.shutdown();
+        }
+
+        assertThat(ids(table)).hasSize(44);
     }
 
     /** Two batches, each with the id 1, are joined with the table and merge their result into it. */

@@ -17,6 +17,7 @@ import org.apache.spark.sql.execution.SQLExecution;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import scala.Option;
 
 /** Rows that Spark cannot trace undo no write that came after the read which they may rest on. */
@@ -43,12 +44,12 @@ class UntracedRowsTest extends OnSpark {
         }
     }
 
-    private static Dataset<Row> newRow(String table) {
+    static Dataset<Row> newRow(String table) {
         return spark.createDataFrame(
                 List.of(RowFactory.create(9, "a")), spark.table(table).schema());
     }
 
-    private static void overwrite(String table, Dataset<Row> rows) {
+    static void overwrite(String table, Dataset<Row> rows) {
         rows.write().mode("overwrite").saveAsTable(table);
     }
 
@@ -142,16 +143,119 @@ class UntracedRowsTest extends OnSpark {
     }
 
     @Test
-    void anAppendFromABroadcastConflictsWithAnothersMergeUntilARefresh() throws Exception {
+    void aReadThatRowsAreNotKnownToComeFromStopsNoAppend() throws Exception {
         String table = newTable();
-        Dataset<Row> rows = Trip.BROADCAST.of(spark.table(table).filter("id = 1"));
+        spark.table(table).explain();
         mergeOutside(table, 1, "z");
 
-        assertConflict(() -> rows.write().insertInto(table));
-        sql("REFRESH TABLE " + table);
-        rows.write().insertInto(table);
+        unrelatedRdd().write().insertInto(table);
 
-        assertThat(ids(table)).containsExactly(1, 1, 3, 7, 7);
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7, 9);
+    }
+
+    private static Dataset<Row> unrelatedRdd() {
+        return Detour.RDD_WITHOUT_A_QUERY.of(spark.range(9, 10).selectExpr("CAST(id AS INT) id", "'z' part"));
+    }
+
+    @Test
+    void aLoopOfOverwritesPassesItsEarlierRounds() {
+        String table = newTable();
+        spark.table(table).explain();
+
+        overwrite(table, unrelatedRdd());
+        overwrite(table, unrelatedRdd());
+
+        assertThat(ids(table)).containsExactly(9);
+    }
+
+    /** As with PySpark's rdd.collect(). */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJobOverACheckpointOrACacheIsRemembered(boolean cached) throws Exception {
+        String table = newTable();
+        if (cached) {
+            sql("CACHE TABLE " + table);
+        }
+        Dataset<Row> rows = cached ? spark.table(table) : spark.table(table).localCheckpoint();
+        assertThat(rows.queryExecution().toRdd().count()).isEqualTo(4);
+
+        appendOutside(table, 4, "d");
+        sql("UNCACHE TABLE " + table);
+
+        assertConflict(() -> overwrite(table, newRow(table)));
+    }
+
+    @Test
+    void noOtherReadPassesForTheSameAgainEvenAfterARefusal() throws Exception {
+        String table = newTable();
+        List<Row> read = spark.table(table).distinct().collectAsList();
+        newRow(table).write().insertInto(table);
+        appendOutside(table, 4, "a");
+
+        Runnable write = () ->
+                overwrite(table, spark.createDataFrame(read, spark.table(table).schema()));
+
+        assertThat(spark.table(table).takeAsList(1)).hasSize(1);
+        assertThat(spark.table(table).filter("part = 'b'").collectAsList()).hasSize(1);
+        spark.table(table).explain();
+        assertConflict(write::run);
+
+        assertThat(number("SELECT max(id) FROM " + table)).isEqualTo(9);
+        assertConflict(write::run);
+    }
+
+    @Test
+    void aLaterScanDoesNotRenewAnRdd() throws Exception {
+        String table = newTable();
+        Dataset<Row> joined = spark.range(10)
+                .selectExpr("CAST(id AS INT) id")
+                .join(spark.table(table).hint("broadcast"), "id");
+        assertThat(joined.queryExecution().toRdd().count()).isEqualTo(4);
+
+        appendOutside(table, 4, "d");
+        spark.table(table).explain();
+
+        assertConflict(() -> overwrite(table, Detour.RDD_WITHOUT_A_QUERY.of(joined)));
+    }
+
+    @Test
+    void aStatementThatAlsoScansTheTableLosesNoAppend() throws Exception {
+        String table = newTable();
+        Dataset<Row> stale = Trip.LIST.of(spark.table(table).filter("id <> 7"));
+        stale.createOrReplaceTempView("stale");
+
+        appendOutside(table, 4, "a");
+
+        assertConflict(() ->
+                sql("INSERT OVERWRITE " + table + " SELECT id, part FROM stale SEMI JOIN " + table + " USING (part)"));
+        assertConflict(() ->
+                sql("MERGE INTO " + table + " t USING stale s ON t.id = s.id WHEN NOT MATCHED BY SOURCE THEN DELETE"));
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aJobThatReadsAgainInEachRoundIsNeverRefused(Trip trip) throws Exception {
+        String table = newTable();
+        for (int id = 4; id < 6; id++) {
+            appendOutside(table, id, "d");
+            overwrite(table, trip.of(spark.table(table).filter("id <> 7").distinct()));
+        }
+
+        assertThat(ids(table)).containsExactly(1, 3, 4, 5);
+    }
+
+    @Test
+    void aRetryPassesThoughAnEarlierReadOfOtherRowsIsOutOfDate() throws Exception {
+        String table = newTable();
+        assertThat(spark.table(table).filter("id = 3").collectAsList()).hasSize(1);
+        mergeOutside(table, 3, "z");
+        Runnable job = () -> merge(table, Trip.LIST.of(spark.table(table).filter("id = 1")));
+
+        assertConflict(job::run);
+        job.run();
+
+        assertThat(rows("SELECT part FROM " + table + " WHERE id = 1")).containsExactly("{\"part\":\"a+\"}");
     }
 
     @Test

@@ -1,0 +1,96 @@
+package dev.ledgerline.spark;
+
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.assertConflict;
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.mergeOutside;
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
+import static dev.ledgerline.spark.UntracedRowsTest.overwrite;
+
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
+import dev.ledgerline.spark.UntracedRowsTest.Trip;
+import java.util.List;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Test;
+
+/** Rows that rest on a read which is out of date, and that the connector takes for new ones. */
+class UnguardedRowsTest extends OnSpark {
+    private static final String BUG = "spark-stale-rows-that-pass-for-new";
+
+    private static Dataset<Row> absentKey(String table) {
+        return spark.range(9, 10)
+                .selectExpr("CAST(id AS INT) id", "'z' part")
+                .join(spark.table(table).select("id").hint("broadcast"), "id", "anti");
+    }
+
+    @Test
+    @KnownBug(BUG)
+    void rowsThatComeBackFromFilesLoseNoAppend() throws Exception {
+        String table = newTable();
+        String copy = FOLDER.resolve(table + "-copy").toString();
+        spark.table(table).write().parquet(copy);
+
+        appendOutside(table, 4, "d");
+
+        assertConflict(() -> overwrite(table, spark.read().parquet(copy)));
+    }
+
+    @Test
+    @KnownBug(BUG)
+    void collectedRowsLoseNoAppendOfTheirOwnApplication() {
+        String table = newTable();
+        Dataset<Row> rows = Trip.LIST.of(spark.table(table));
+
+        sql("INSERT INTO " + table + " VALUES (4, 'd')");
+
+        assertConflict(() -> overwrite(table, rows));
+    }
+
+    @Test
+    @KnownBug(BUG)
+    void anOldListLosesNoAppendOnceTheTableHasBeenReadAgain() throws Exception {
+        String table = newTable();
+        List<Row> old = spark.table(table).collectAsList();
+
+        appendOutside(table, 4, "d");
+        spark.table(table).collectAsList();
+
+        assertConflict(() ->
+                overwrite(table, spark.createDataFrame(old, spark.table(table).schema())));
+    }
+
+    @Test
+    @KnownBug(BUG)
+    void anAppendFromABroadcastBehindAnRddNeverLeavesAKeyTwice() throws Exception {
+        String table = newTable();
+        Dataset<Row> loser = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(table));
+
+        mergeOutside(table, 9, "z");
+
+        assertConflict(() -> loser.write().insertInto(table));
+    }
+
+    @Test
+    @KnownBug(BUG)
+    void twoCheckpointsOfOneApplicationNeverLeaveAKeyTwice() {
+        String table = newTable();
+        Dataset<Row> loser = absentKey(table).localCheckpoint();
+
+        absentKey(table).localCheckpoint().write().insertInto(table);
+
+        assertConflict(() -> loser.write().insertInto(table));
+    }
+
+    @Test
+    @KnownBug(BUG)
+    void anAppendAfterItsApplicationsDeleteNeverLeavesAKeyTwice() throws Exception {
+        String table = newTable();
+        Dataset<Row> loser = absentKey(table).localCheckpoint();
+
+        sql("DELETE FROM " + table + " WHERE part = 'c'");
+        mergeOutside(table, 9, "z");
+
+        assertConflict(() -> loser.write().insertInto(table));
+    }
+}
