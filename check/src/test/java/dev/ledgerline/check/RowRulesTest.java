@@ -82,7 +82,7 @@ class RowRulesTest {
 
     @Test
     void aRefusedDeleteThatIsInTheLogIsCaught() {
-        events.add(new Fault(time, time, "kill", "a", false));
+        events.add(new Fault(time, time, "kill", "all", true));
         land(RowWork.of(Verb.DELETE, List.of(FIRST)), 5, 2);
         assertThat(broken()).containsExactly(Promise.ROWS_ONCE);
     }
@@ -186,12 +186,13 @@ class RowRulesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {5, 6})
-    void onlyAFaultExcusesADelayOrADoubt(int status) {
-        events.add(new Fault(0, 1, "kill", "a", false));
-        time += 4_000_000;
+    void onlyALongOrTotalOutageExcusesADelayOrADoubt(int status) {
+        events.add(failure(Verb.MERGE, 60_000_000, status, ""));
+        assertThat(broken()).isEmpty();
+        events.add(new Fault(time, time + 1, "kill", "a", false));
         events.add(failure(Verb.MERGE, 10, status, ""));
         assertThat(broken()).containsExactly(Promise.SOUND);
-        events.add(new Fault(time, time + 1, "kill", "a", false));
+        events.add(new Fault(time, time + 1, "kill", "all", true));
         assertThat(broken()).isEmpty();
     }
 

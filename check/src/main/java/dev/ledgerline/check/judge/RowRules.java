@@ -32,8 +32,8 @@ final class RowRules {
     private static final int OUTCOME_UNKNOWN = 6;
     private static final Set<Integer> WROTE_NOTHING = Set.of(CONFLICT, TRY_LATER);
 
-    /** A fault may be felt for as long as a failover may take. */
-    private static final long AFTERMATH_MICROS = 3_000_000;
+    /** For how long a command repeats a request that fails. */
+    private static final long PATIENCE_MICROS = 60_000_000;
 
     /** The exit statuses of a command whose merge was abandoned under it. */
     private static final Set<Integer> MERGE_IS_GONE = Set.of(2, 3);
@@ -168,7 +168,7 @@ final class RowRules {
         int status = command.status();
         if (status == Command.KILLED
                 || (status == CONFLICT && (metRival(command) || metBackdatedNote(command)))
-                || ((status == TRY_LATER || status == OUTCOME_UNKNOWN) && metFault(command))) {
+                || ((status == TRY_LATER || status == OUTCOME_UNKNOWN) && couldNotBeServed(command))) {
             return true;
         }
         boolean abandoned = MERGE_IS_GONE.contains(status)
@@ -198,9 +198,12 @@ final class RowRules {
                         .anyMatch(note -> note.start() <= command.end() && note.end() >= command.start());
     }
 
-    private boolean metFault(Command command) {
-        return history.all(Fault.class).stream()
-                .anyMatch(fault -> fault.start() <= command.end() && fault.end() + AFTERMATH_MICROS >= command.start());
+    /** The loss of one coordinator is no cause, since a command goes on to the next. */
+    private boolean couldNotBeServed(Command command) {
+        return command.end() - command.start() >= PATIENCE_MICROS
+                || history.all(Fault.class).stream()
+                        .anyMatch(fault ->
+                                fault.total() && fault.start() <= command.end() && fault.end() >= command.start());
     }
 
     private boolean metExpiredVersion(Command command) {
