@@ -14,6 +14,7 @@ import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.TableFixture;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +53,7 @@ final class Client {
                     .withWhere(write.where())
                     .withSerializable(world.chance(30));
         }
+        storeFiles(write);
         boolean stored = world.chance(20);
         send(write, (table, options) -> {
             try (ChangeBuilder builder = table.newChange()) {
@@ -59,6 +61,16 @@ final class Client {
                 return table.commit(stored ? storedBy(table, change) : change, options);
             }
         });
+    }
+
+    /** Names are used again, so a file may replace a dead one that vacuum is about to delete. */
+    private void storeFiles(Write write) {
+        write.storedItsFiles = true;
+        for (String path : write.edit.adds().keySet()) {
+            String name = TableFixture.NAME + "/" + path;
+            world.store.delete(List.of(name));
+            world.store.create(name, ByteBuffer.allocate(1));
+        }
     }
 
     /** Sends the last epoch again, or the next. */

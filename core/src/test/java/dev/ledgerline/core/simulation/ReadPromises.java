@@ -95,6 +95,17 @@ final class ReadPromises {
         }
     }
 
+    record ACommitNamesNoFileThatVacuumDeleted(World world) implements Promise {
+        @Override
+        public void landed(Truth.Version version) {
+            if (version.write().storedItsFiles) {
+                assertThat(version.edit().adds().keySet())
+                        .as("files of version %d", version.number())
+                        .allMatch(path -> world.store.objects().size(TableFixture.NAME + "/" + path) >= 0);
+            }
+        }
+    }
+
     static long lastListing(Truth truth, String dataFile) {
         long version = truth.model.version();
         while (!truth.model.at(version).containsKey(dataFile)) {

@@ -44,6 +44,7 @@ final class Referee {
                 new ReadPromises.NoPowerCutTakesBackWhatACoordinatorKnows(world),
                 new ReadPromises.ARetainedVersionStaysReadable(truth),
                 new ReadPromises.OnlyLostDataIsCalledCorrupt(truth),
+                new ReadPromises.ACommitNamesNoFileThatVacuumDeleted(world),
                 new ReadPromises.VacuumDeletesOnlyWhatNobodyCanRead(truth));
     }
 

@@ -21,6 +21,8 @@ final class Write {
     /** The actions of a commit. Those of a restore or a merge are known only once it lands. */
     Edit edit = Truth.NO_ACTIONS;
 
+    boolean storedItsFiles;
+
     CommitOptions options = CommitOptions.NONE;
     boolean dataChange = true;
     long leastSizeRead;
