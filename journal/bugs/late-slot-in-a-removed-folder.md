@@ -26,3 +26,4 @@ rollback, the old release's commits would have passed for strays.
 
 **What is left.** A stray object that lands before the name is created again looks like the rest of a lost log. The create then gets
 `corrupt` until the folder is removed once more. On S3, a follower that probed just before the drop can serve the old table for the rest of that second.
+There a sequencer also acknowledges a slot that lands in the removed folder within a second of its last look for a successor. The next table is unharmed.

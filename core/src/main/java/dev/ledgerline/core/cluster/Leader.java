@@ -12,9 +12,11 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.MergeTracker;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.runtime.Pending;
+import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Findings;
+import dev.ledgerline.core.state.Identity;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.vacuum.Claims;
 import java.util.List;
@@ -39,12 +41,18 @@ public final class Leader {
     }
 
     /** Returns the id of the table that {@code key} has created, now or before. */
-    String create(String key, String id, TableDefinition definition) {
-        return once(
-                key,
-                id,
-                NameRefusal.ofCreate(table.name(), key),
-                draft -> List.of(new Entry.Created(id, definition, table.nowMillis(), key)));
+    String create(String key, String id, TableDefinition definition, @Nullable Long checkedSlot) {
+        return once(key, id, NameRefusal.ofCreate(table.name(), key), draft -> {
+            Identity last = draft.identity();
+            if (checkedSlot != null
+                    && last != null
+                    && last.createdSlot() > checkedSlot
+                    && last.mayHaveForgottenKeys()) {
+                // Its key may have been pushed out since, so its sender must check its age again.
+                throw new NotSequencerException();
+            }
+            return List.of(new Entry.Created(id, definition, table.nowMillis(), key));
+        });
     }
 
     /** Returns the id of the table that {@code key} has dropped, now or before. */

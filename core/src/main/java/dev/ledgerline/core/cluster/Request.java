@@ -50,11 +50,29 @@ public sealed interface Request {
         return Pending.done(answer(leader));
     }
 
+    /** The same request, whose age was found safe as of {@code slot}. */
+    default Request checkedAt(long slot) {
+        return this;
+    }
+
     /** Answered with the id of the table that this key has created, now or before. */
-    record Create(String key, String id, TableDefinition definition) implements Request {
+    record Create(
+            String key,
+            String id,
+            TableDefinition definition,
+            @Nullable Long checkedSlot) implements Request {
+        public Create(String key, String id, TableDefinition definition) {
+            this(key, id, definition, null);
+        }
+
+        @Override
+        public Request checkedAt(long slot) {
+            return new Create(key, id, definition, slot);
+        }
+
         @Override
         public Answer answer(Leader leader) {
-            return Answer.ofTable(leader.create(key, id, definition));
+            return Answer.ofTable(leader.create(key, id, definition, checkedSlot));
         }
     }
 
@@ -76,6 +94,11 @@ public sealed interface Request {
         }
 
         @Override
+        public Request checkedAt(long slot) {
+            return new Commit(commit.checkedAt(slot), findings);
+        }
+
+        @Override
         public Answer answer(Leader leader) {
             return begin(leader).finish();
         }
@@ -93,10 +116,22 @@ public sealed interface Request {
         }
     }
 
-    record OpenMerge(String tableId, Entry.MergeOpened merge) implements Request {
+    record OpenMerge(
+            String tableId,
+            Entry.MergeOpened merge,
+            @Nullable Long checkedSlot) implements Request {
+        public OpenMerge(String tableId, Entry.MergeOpened merge) {
+            this(tableId, merge, null);
+        }
+
+        @Override
+        public Request checkedAt(long slot) {
+            return new OpenMerge(tableId, merge, slot);
+        }
+
         @Override
         public Answer answer(Leader leader) {
-            return Answer.ofJob(leader.merges().open(tableId, merge));
+            return Answer.ofJob(leader.merges().open(tableId, merge, checkedSlot));
         }
     }
 

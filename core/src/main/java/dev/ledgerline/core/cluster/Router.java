@@ -86,7 +86,7 @@ public final class Router {
         return begin(request, () -> {});
     }
 
-    /** The same with a {@code check} that runs before each attempt, and may refuse it. */
+    /** The same with a {@code check} that runs before each attempt, and may refuse it for its age. */
     public Pending<Request.Answer> begin(Request request, Runnable check) {
         Delivery delivery = new Delivery(request, check);
         return delivery.attempt(head.peek()).recovering(LedgerlineException.class, e -> {
@@ -247,14 +247,18 @@ public final class Router {
                 if (sequencer != null
                         && succession.canCall(sequencer.address())
                         && sequencer.format() >= Envelope.FORMAT_VERSION) {
-                    return forward(sequencer);
+                    return forward(sequencer, request.checkedAt(state.slot()));
                 }
                 takeOver(state);
             }
-            return carryOut(request, currentLeader.current());
+            // The check must be as of a slot of the leader's term.
+            Leader leader = currentLeader.current();
+            long slot = head.peek().slot();
+            check.run();
+            return carryOut(request.checkedAt(slot), leader);
         }
 
-        private Pending<Request.Answer> forward(Entry.Fence sequencer) {
+        private Pending<Request.Answer> forward(Entry.Fence sequencer, Request checked) {
             long startNanos = platform.nanoTime();
             health.trying(sequencer, startNanos);
             if (succession.deposeSilentSuccessor(sequencer)) {
@@ -267,7 +271,7 @@ public final class Router {
                         : LedgerlineException.busy(
                                 "The table's sequencer does not answer this coordinator. Nothing was written. Try another.");
             }
-            Pending<Reply> reply = call(sequencer, request);
+            Pending<Reply> reply = call(sequencer, checked);
             return new Pending<>(reply.smooth(), () -> answerFrom(reply, sequencer, startNanos));
         }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param merge the merge that it ends
  * @param imported whether it may remove paths that are not live, to keep the removal records of another log
  * @param columns how many columns its actions were read by, if the table may have had more by then
+ * @param checkedSlot as of which it was too young for its key to have been forgotten
  */
 public record CommitRequest(
         String tableId,
@@ -34,7 +35,8 @@ public record CommitRequest(
         @Nullable Long restoredVersion,
         @Nullable RunId merge,
         boolean imported,
-        @Nullable Integer columns) {
+        @Nullable Integer columns,
+        @Nullable Long checkedSlot) {
     private static final int MAX_TEXT_LENGTH = 256;
 
     public static CommitRequest of(String tableId, Change change, CommitOptions options, Platform platform) {
@@ -49,7 +51,8 @@ public record CommitRequest(
             throw LedgerlineException.badRequest(
                     "A commit's where and isolation describe a read, so give its readVersion too.");
         }
-        return new CommitRequest(tableId, change, options, keyOf(options, platform), null, null, null, false, null);
+        return new CommitRequest(
+                tableId, change, options, keyOf(options, platform), null, null, null, false, null, null);
     }
 
     public static String keyOf(CommitOptions options, Platform platform) {
@@ -57,7 +60,7 @@ public record CommitRequest(
     }
 
     public static CommitRequest ofMerge(String tableId, Change change, CommitOptions options, RunId merge) {
-        return new CommitRequest(tableId, change, options, keyOfMerge(merge), null, null, merge, false, null);
+        return new CommitRequest(tableId, change, options, keyOfMerge(merge), null, null, merge, false, null, null);
     }
 
     public static String keyOfMerge(RunId merge) {
@@ -74,24 +77,31 @@ public record CommitRequest(
         }
     }
 
+    public CommitRequest checkedAt(long slot) {
+        return options.idempotencyKey() == null
+                ? this
+                : new CommitRequest(
+                        tableId, change, options, key, alteration, restoredVersion, merge, imported, columns, slot);
+    }
+
     public CommitRequest importing() {
-        return new CommitRequest(tableId, change, options, key, null, null, null, true, null);
+        return new CommitRequest(tableId, change, options, key, null, null, null, true, null, null);
     }
 
     public CommitRequest readByColumns(int count) {
-        return new CommitRequest(tableId, change, options, key, null, null, null, false, count);
+        return new CommitRequest(tableId, change, options, key, null, null, null, false, count, null);
     }
 
     public CommitRequest altering(TableChange how) {
         Change nothing = new Change(
                 List.of(), List.of(), false, digestOf(new String(Json.toBytes(how), StandardCharsets.UTF_8)));
-        return new CommitRequest(tableId, nothing, options, key, how, null, null, false, null);
+        return new CommitRequest(tableId, nothing, options, key, how, null, null, false, null, null);
     }
 
     /** The sequencer works the actions out, and a repeat would have others, so the digest is of the version. */
     public CommitRequest restoring(long version) {
         Change actions = new Change(List.of(), List.of(), true, digestOf("restore " + version));
-        return new CommitRequest(tableId, actions, options, key, null, version, null, false, null);
+        return new CommitRequest(tableId, actions, options, key, null, version, null, false, null, null);
     }
 
     /** The answer to this request, given that an earlier commit had its key. */

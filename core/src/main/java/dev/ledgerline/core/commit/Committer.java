@@ -209,6 +209,7 @@ public final class Committer {
                 result = request.resultFrom(earlier);
                 return List.of();
             }
+            table.sequencer().requireKeysKeptSince(request.checkedSlot());
             long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
             if (request.columns() != null
                     && request.columns() != draft.definition().schema().size()) {

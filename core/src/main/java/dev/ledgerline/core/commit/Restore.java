@@ -146,6 +146,7 @@ final class Restore implements Proposal {
             version = request.resultFrom(earlier).version();
             return List.of();
         }
+        table.sequencer().requireKeysKeptSince(request.checkedSlot());
         long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
         return refusal.decide(draft, timeMillis, () -> List.of(commitAfter(draft, timeMillis)));
     }

@@ -88,7 +88,7 @@ public final class MergeTracker {
     }
 
     /** Returns the merge that the key has opened, now or before. */
-    public RunId open(String tableId, Entry.MergeOpened merge) {
+    public RunId open(String tableId, Entry.MergeOpened merge, @Nullable Long checkedSlot) {
         OpeningSearch search = new OpeningSearch(table.storage(), merge.id());
         long arrivedMillis = table.clock().latestMillis();
         AtomicReference<RunId> opened = new AtomicReference<>(merge.id());
@@ -99,6 +99,7 @@ public final class MergeTracker {
             if (earlier != null) {
                 return List.of();
             }
+            table.sequencer().requireKeysKeptSince(checkedSlot);
             TableLog.requireFresh(draft, merge.id().bornSlot());
             if (merge.readVersion() < draft.oldestVersion()) {
                 throw Versions.expired("Version " + merge.readVersion(), draft);

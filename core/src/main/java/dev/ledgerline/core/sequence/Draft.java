@@ -2,6 +2,7 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
@@ -21,6 +22,7 @@ final class Draft {
     private final List<Entry> entries = new ArrayList<>();
     private TableState state;
     private long bytes;
+    private boolean forgetsKeys;
 
     Draft(Transitions transitions, TableState base) {
         this.transitions = transitions;
@@ -28,10 +30,11 @@ final class Draft {
         this.state = base.inNextSlot();
     }
 
-    /** A root is the state at the end of a slot, so a version that gets one ends its slot. */
+    /** A root is the state at the end of a slot, so a version that gets one ends its slot. So does forgetting keys. */
     boolean isFull() {
         return tickets.size() >= MAX_PROPOSALS
                 || bytes >= MAX_BYTES
+                || forgetsKeys
                 || state.sequencer() == null
                 || state.exists() != base.exists()
                 || (state.version() != base.version()
@@ -57,10 +60,21 @@ final class Draft {
             Envelope.requireReadable(FRAME_BYTES + nextBytes);
             bytes = nextBytes;
             entries.addAll(decided);
+            forgetsKeys |= decided.stream().anyMatch(Draft::forgetsKeys);
             state = next;
         } catch (RuntimeException e) {
             ticket.failure = e;
         }
+    }
+
+    boolean forgetsKeys() {
+        return forgetsKeys;
+    }
+
+    private static boolean forgetsKeys(Entry entry) {
+        return entry instanceof Entry.RecordsRewritten records
+                && records.shelf() == RecordKind.KEYS
+                && records.outputs().isEmpty();
     }
 
     List<Ticket> tickets() {

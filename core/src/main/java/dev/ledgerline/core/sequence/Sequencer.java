@@ -54,6 +54,7 @@ public final class Sequencer {
     private long lastSent;
     private long lastConfirmed;
     private long usualWriteNanos;
+    private long lastToForgetKeys = -1;
 
     /** @param lastFence the slot that the takeover ended with */
     Sequencer(Storage storage, Log log, Head head, Leadership leadership, Entry.Fence fence, long lastFence) {
@@ -92,6 +93,16 @@ public final class Sequencer {
             }
             return proposal;
         });
+    }
+
+    /**
+     * For a proposal that has not found its key, which may only just have been forgotten. Sends it back, to have its age
+     * checked again, if keys were forgotten after {@code checkedSlot}. That must be a slot of this term, or null.
+     */
+    public synchronized void requireKeysKeptSince(@Nullable Long checkedSlot) {
+        if (checkedSlot != null && lastToForgetKeys > checkedSlot) {
+            throw new NotSequencerException();
+        }
     }
 
     RecentSlots recent() {
@@ -296,6 +307,9 @@ public final class Sequencer {
                     .forEach(ticket -> ticket.settle(LedgerlineException.busy(
                             "The store has not confirmed an earlier write. Nothing was written. Try again.")));
             return null;
+        }
+        if (draft.forgetsKeys()) {
+            lastToForgetKeys = draft.result().slot();
         }
         Flight flight = new Flight(draft, term(), lastConfirmed, log, footing, platform);
         flights.add(flight);

@@ -178,6 +178,56 @@ class OneOutcomeTest {
         assertThat(sequencer.files(At.newest())).doesNotContainKey("a");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"commit", "restore", "opening"})
+    void soIsOneThatIsHeldUpOnItsWayToTheSequencer(String kind) {
+        Table held = follower.table().forRequestOfAge(Duration.ZERO);
+        follower.assertCurrent();
+        holdUpNextCall(this::outliveTheKeyOfAFileThatIsRemoved);
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> {
+            switch (kind) {
+                case "commit" -> TableFixture.commit(held, Edit.add("a", 1), true, KEYED);
+                case "restore" -> held.restore(1, KEYED);
+                default -> held.merges().open(MERGE, "key");
+            }
+        });
+        assertThat(sequencer.version()).isEqualTo(4);
+    }
+
+    @Test
+    void aYoungWriteLandsThoughItsCoordinatorHasNotSeenKeysBeingForgotten() {
+        follower.assertCurrent();
+        outliveTheKeyOfAFileThatIsRemoved();
+
+        Table young = follower.table().forRequestOfAge(Duration.ZERO);
+        assertThat(TableFixture.commit(young, Edit.add("b", 1), true, KEYED)).isEqualTo(5);
+    }
+
+    @Test
+    void aCreateWhoseKeyIsPushedOutOnItsWayToTheSequencerIsRefused() {
+        Ledger ledger = sequencer.ledger;
+        ledger.create("often", Cluster.DEFINITION).drop();
+        holdUpNextCall(() -> {
+            ledger.create("often", Cluster.DEFINITION, "create").drop();
+            for (int i = 0; i < Identity.KEPT_KEYS / 2; i++) {
+                cluster.clock.advance(Duration.ofSeconds(1));
+                ledger.create("often", Cluster.DEFINITION).drop();
+            }
+        });
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> follower.ledger.create("often", Cluster.DEFINITION, "create"));
+        assertThat(ledger.tables()).doesNotContain("often");
+    }
+
+    private void holdUpNextCall(Runnable meanwhile) {
+        follower.link = delivery -> {
+            follower.link = Cluster.Delivery::arrive;
+            meanwhile.run();
+            return delivery.arrive();
+        };
+    }
+
     @Test
     void aCreateOrDropWhoseKeyMayHaveBeenPushedOutIsRefused() {
         Ledger ledger = sequencer.ledger;

@@ -74,6 +74,38 @@ class RemovedFolderTest {
     }
 
     @Test
+    void aLateFloorNeitherDeletesNorReplacesThoseOfTheNextLog() {
+        Node old = cluster.start();
+        fill(old, 2);
+        Log removed = old.table().log().log();
+        startAfresh();
+        Node node = cluster.start();
+        node.append(3);
+        Log next = node.table().log().log();
+        next.raiseFloor(1);
+
+        assertRefused(ErrorCode.BUSY, () -> removed.raiseFloor(2));
+        assertThat(next.floor()).isEqualTo(1);
+        assertRefused(ErrorCode.BUSY, () -> next.raiseFloor(2));
+        assertThat(next.floor()).isEqualTo(1);
+    }
+
+    @Test
+    void aWriteWhosePlaceTheNextLogHasTakenIsInDoubt() {
+        Node paused = cluster.start("old");
+        fill(paused, 2);
+        paused.pauseAt(Kind.CREATE.of("log/"), () -> {
+            cluster.start().table().drop();
+            startAfresh();
+            cluster.start().append(20);
+        });
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> paused.send(Edit.add("late", 1), CommitOptions.NONE));
+
+        cluster.assertDurable();
+    }
+
+    @Test
     void aTermThatAStraySlotEndedLosesItsMarkerToItsSuccessor() {
         fill(cluster.start(), 20);
         Map<String, byte[]> old =
