@@ -1,6 +1,6 @@
 # A plain append did not conflict on what its checkpointed rows read
 
-Fixed. What was left of clients/07. Breaks E3.
+Fixed between applications, and [open within one](spark-stale-rows-that-pass-for-new.md). What was left of clients/07. Breaks E3.
 
 **Found by** the independent review of [the fix for appends](spark-append-conflicts-with-own-delete.md).
 
@@ -12,7 +12,7 @@ key was there twice, as in 0.2.0.
 **Fix.** It states the version that its rows read, moved past its application's own commits if only appends lie between. If the
 application has removed files since the read, it states none, since its rows may be their only copy.
 
-**Test.** `ReadsOfTheTargetTest.twoPlainAppendsOfAnAbsentKeyNeverLeaveItTwice`, whose winner is now another process, and
+**Test.** `ReadsOfTheTargetTest.anAppendOfAnAbsentKeyConflictsWithAnotherApplicationsMerge` and
 `appendsFromOneCheckpointPassEachOtherAndOthersAppends`.
 
 **Cost.** Such an append can get `conflict` from another application's merge or delete, and shows as `merge` in the history. It is

@@ -1,6 +1,6 @@
 # Spark rows that had lost their origin counted as new rows
 
-Fixed. Found while fixing clients/06. Breaks E4, E3.
+Fixed in part: collected rows [still remove their own application's appends](spark-stale-rows-that-pass-for-new.md). Found while fixing clients/06. Breaks E4, E3.
 
 **Found by** the author, by reading. An independent test showed the broadcast case, with default settings.
 
@@ -16,7 +16,7 @@ application's own versions. A statement with rows of unknown origin is refused i
 statement's own version. [A later fix](spark-guard-missed-reads-and-ended-early.md) says
 which reads count, and until when.
 
-**Test.** `UntracedRowsTest`. It replaces two tests that expected the appended row to be kept without a conflict.
+**Test.** `UntracedRowsTest`. For the broadcast, it replaces a test that expected the appended row to be kept without a conflict.
 
 **Cost.** An overwrite or a `MERGE` of unrelated rows from the program can get `conflict`, if the application has collected rows
 of the table and another has changed them since. The check reads the history since then, and two plans for each stretch of others'

@@ -18,7 +18,7 @@ An append of a key that was found absent can leave it twice if
 
 **Cause.** Spark does not tell these rows from new ones, or these jobs from ones that mean what they do.
 
-**Test.** `UnguardedRowsTest`, with one expected failure for each case.
+**Test.** The expected failures of `UnguardedRowsTest` and `ReadsOfTheTargetTest`.
 
 **Tried and failed.** Holding appends to suspected reads [stopped unrelated ones](spark-append-refused-on-suspicion.md). Counting an
 application's own commits [left a job without its rows](spark-append-conflicts-with-own-delete.md).

@@ -26,11 +26,12 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
 
     private static final int FOLD_FAN_IN = 32;
 
-    void apply(CommitOptions options) {
+    /** Returns false if there was nothing to commit. */
+    boolean apply(CommitOptions options) {
         Change change = folded(Stream.concat(written.stream().map(Handle::change), removals().stream())
                 .toList());
         if (change.addCount() + change.removeCount() == 0) {
-            return;
+            return false;
         }
         String author = SparkSession.active().sparkContext().sparkUser();
         CommitResult result;
@@ -56,6 +57,7 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
         } else {
             new TableStore(table).withdraw(Handle.notes(written));
         }
+        return true;
     }
 
     private CommitResult send(Change change, CommitOptions options) {

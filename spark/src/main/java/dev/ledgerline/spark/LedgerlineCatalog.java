@@ -88,11 +88,11 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
                 LedgerlineTable.Purpose.TIME_TRAVEL);
     }
 
-    /** A table that awaits the rows of its CREATE TABLE AS does not exist yet. */
+    /** A table that awaits the rows of its CREATE TABLE AS does not exist yet, but can be dropped. */
     private LedgerlineTable load(Identifier table, LedgerlineTable.Purpose purpose) throws NoSuchTableException {
         try {
             var info = client(table).describe();
-            if (info.awaitsRows()) {
+            if (info.awaitsRows() && !RunningStatement.isDrop()) {
                 throw new NoSuchTableException(table);
             }
             return new LedgerlineTable(cluster, table.name(), info, purpose);

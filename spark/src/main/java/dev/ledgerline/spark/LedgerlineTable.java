@@ -41,6 +41,7 @@ final class LedgerlineTable
     private final Layout layout;
     private final TableDefinition definition;
     private volatile Purpose purpose;
+    private volatile boolean isWritten;
 
     LedgerlineTable(Cluster cluster, String name, TableInfo info, Purpose purpose) {
         this.ref =
@@ -52,6 +53,15 @@ final class LedgerlineTable
 
     TableRef ref() {
         return ref;
+    }
+
+    void markWritten() {
+        isWritten = true;
+    }
+
+    /** Whether the statement that loaded it has made a commit. */
+    boolean isWritten() {
+        return isWritten;
     }
 
     TableDefinition definition() {

@@ -133,7 +133,9 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
         public void commit(WriterCommitMessage[] results) {
             Effect decided = effect.get();
             triedEpoch = 0L;
-            new Commit(table.ref(), decided, Handle.among(results)).apply(CommitOptions.NONE);
+            if (new Commit(table.ref(), decided, Handle.among(results)).apply(CommitOptions.NONE)) {
+                table.markWritten();
+            }
         }
 
         @Override

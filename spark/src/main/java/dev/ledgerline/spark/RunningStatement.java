@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.logical.DropTable;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
@@ -29,6 +30,11 @@ final class RunningStatement {
                 .anyMatch(relation -> relation.table() instanceof LedgerlineTable source
                         && source.ref().id().equals(table.id())
                         && !source.ref().isTimeTravel());
+    }
+
+    static boolean isDrop() {
+        return find().filter(statement -> statement.analyzed() instanceof DropTable)
+                .isPresent();
     }
 
     /** Whether it is a MERGE with WHEN NOT MATCHED BY SOURCE. */

@@ -61,8 +61,18 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
         /** Without rows there is no commit, so an ordinary empty table takes its place. */
         @Override
         public void commitStagedChanges() {
+            if (table.isWritten()) {
+                return;
+            }
             TableRef ref = table.ref();
-            if (ref.client().describe().awaitsRows()) {
+            var found = ref.client().describe();
+            if (found.version() > 0) {
+                throw LedgerlineException.conflict(
+                        "Another writer has filled " + ref.name()
+                                + " while this statement was creating it. Nothing was committed.",
+                        found.version());
+            }
+            if (found.awaitsRows()) {
                 ref.client().dropAt(0);
                 ref.cluster().client().create(ref.name(), table.definition());
             }

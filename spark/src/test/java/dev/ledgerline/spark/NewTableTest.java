@@ -1,9 +1,11 @@
 package dev.ledgerline.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import java.nio.file.Files;
 import java.util.Optional;
@@ -102,6 +104,36 @@ class NewTableTest extends OnSpark {
 
         stage("unused").abortStagedChanges();
         assertThat(client.tables()).doesNotContain("unused");
+    }
+
+    @Test
+    void aQueryWithoutRowsFailsIfAnotherHasFilledItsTable() throws Exception {
+        Staged rowless = stage("filled_first");
+        sql("CREATE TABLE ledger.filled_first AS SELECT 10 id");
+
+        ReadsOfTheTargetTest.assertConflict(rowless::commitStagedChanges);
+        rowless.abortStagedChanges();
+
+        assertThat(number("SELECT sum(id) FROM ledger.filled_first")).isEqualTo(10);
+    }
+
+    @Test
+    void aTableWithoutItsRowsCanBeDropped() throws Exception {
+        stage("given_up");
+
+        sql("DROP TABLE ledger.given_up");
+
+        assertThat(client.tables()).doesNotContain("given_up");
+    }
+
+    @Test
+    @KnownBug("spark-failed-create-stops-its-twin")
+    void ofTwoThatShareATableOneThatFailsSparesTheOther() throws Exception {
+        Staged healthy = stage("shared_by_two");
+
+        stage("shared_by_two").abortStagedChanges();
+
+        assertThatCode(() -> writeOne(healthy)).doesNotThrowAnyException();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import java.nio.file.Files;
 import java.util.Collections;
@@ -121,6 +122,19 @@ class ReadsOfTheTargetTest extends OnSpark {
     }
 
     @Test
+    @KnownBug("spark-stale-rows-that-pass-for-new")
+    void anOverwriteFromCollectedRowsKeepsWhatWasAppendedSince() {
+        String table = newTable();
+        Dataset<Row> read = spark.table(table).filter("id <> 7");
+        Dataset<Row> rows = spark.createDataFrame(read.collectAsList(), read.schema());
+
+        sql("INSERT INTO " + table + " VALUES (4, 'd')");
+        rows.write().mode("overwrite").saveAsTable(table);
+
+        assertThat(ids(table)).containsExactly(1, 3, 4);
+    }
+
+    @Test
     void anOverwriteFromTwoVersionsIsRefused() {
         String table = newTable();
         Dataset<Row> earlier = spark.table(table).localCheckpoint();
@@ -149,7 +163,21 @@ class ReadsOfTheTargetTest extends OnSpark {
 
     @ParameterizedTest
     @EnumSource(names = {"RDD", "CHECKPOINT"})
-    void twoPlainAppendsOfAnAbsentKeyNeverLeaveItTwice(Detour detour) throws Exception {
+    @KnownBug("spark-stale-rows-that-pass-for-new")
+    void twoPlainAppendsOfAnAbsentKeyNeverLeaveItTwice(Detour detour) {
+        String table = newTable();
+        String absent = "SELECT * FROM (SELECT 9 id, 'z' part) ANTI JOIN " + table + " USING (id)";
+        Dataset<Row> loser = detour.of(spark.sql(absent));
+
+        sql("INSERT INTO " + table + " " + absent);
+
+        assertConflict(() -> loser.write().insertInto(table));
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7, 9);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RDD", "CHECKPOINT"})
+    void anAppendOfAnAbsentKeyConflictsWithAnotherApplicationsMerge(Detour detour) throws Exception {
         String table = newTable();
         String absent = "SELECT * FROM (SELECT 9 id, 'z' part) ANTI JOIN " + table + " USING (id)";
         Dataset<Row> loser = detour.of(spark.sql(absent));

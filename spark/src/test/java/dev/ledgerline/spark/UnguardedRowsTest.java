@@ -8,7 +8,6 @@ import static dev.ledgerline.spark.UntracedRowsTest.overwrite;
 
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
-import dev.ledgerline.spark.UntracedRowsTest.Trip;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -34,17 +33,6 @@ class UnguardedRowsTest extends OnSpark {
         appendOutside(table, 4, "d");
 
         assertConflict(() -> overwrite(table, spark.read().parquet(copy)));
-    }
-
-    @Test
-    @KnownBug(BUG)
-    void collectedRowsLoseNoAppendOfTheirOwnApplication() {
-        String table = newTable();
-        Dataset<Row> rows = Trip.LIST.of(spark.table(table));
-
-        sql("INSERT INTO " + table + " VALUES (4, 'd')");
-
-        assertConflict(() -> overwrite(table, rows));
     }
 
     @Test
