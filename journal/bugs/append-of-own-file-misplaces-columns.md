@@ -12,4 +12,4 @@ Fixed. Breaks the remedy that `export`, `verify --data` and the Iceberg catalog 
 
 **Test.** `OwnFilesTest`.
 
-**Cost.** One small plan for each input under the table's folder or root. A Parquet input that mixes physical names with names that are stored otherwise, as on a table that turned column mapping on late, costs one listing of the table's files. A copy under another file name is ordinary input: nothing tells it from new rows.
+**Cost.** One small plan for each input under the table's folder or root. Some Parquet input costs [a listing of the table's files](parquet-append-listed-every-file.md). A copy under another file name is ordinary input: nothing tells it from new rows.

@@ -71,15 +71,26 @@ final class OwnFiles {
                         + " removed file, first restore a version that lists it. If the file has the names that the"
                         + " table shows, move it out of that folder.");
             }
-            doubtful.put(likeness(file, file.toFile().length()), file);
+            String likeness = likeness(file, file.toFile().length());
+            // A name that is not physical can be the table's own only as a dropped column's. Delta gives field ids to
+            // what it writes under column mapping. Its earlier files lie in the top folder, or lack partition columns.
+            if (physical.containsAll(names) || Source.hasFieldIds(engine, file)) {
+                doubtful.put(likeness, file);
+            } else {
+                requireNoCopy(Map.of(likeness, file), planOf(String.valueOf(file.getFileName())));
+            }
         }
         if (!doubtful.isEmpty()) {
-            requireNoCopy(doubtful);
+            requireNoCopy(doubtful, PlanRequest.ALL.at(At.version(info.version())));
         }
     }
 
-    private void requireNoCopy(Map<String, Path> byLikeness) {
-        try (Plan plan = table.plan(PlanRequest.ALL.at(At.version(info.version())))) {
+    private PlanRequest planOf(String path) {
+        return PlanRequest.ALL.at(At.version(info.version())).within(new Split(path, path + "!"));
+    }
+
+    private void requireNoCopy(Map<String, Path> byLikeness, PlanRequest among) {
+        try (Plan plan = table.plan(among)) {
             for (DataFile live : plan) {
                 Path copy = byLikeness.get(likeness(live.path(), live.size()));
                 if (copy != null) {
@@ -99,8 +110,7 @@ final class OwnFiles {
 
     private Optional<DataFile> entryUnder(@Nullable String root, Path file) {
         for (String path : pathsUnder(root == null ? info.location() : root, file)) {
-            PlanRequest request = PlanRequest.ALL.at(At.version(info.version())).within(new Split(path, path + "!"));
-            try (Plan plan = table.plan(request)) {
+            try (Plan plan = table.plan(planOf(path))) {
                 Optional<DataFile> found = plan.toList().stream()
                         .filter(live -> live.path().equals(path) && Objects.equals(live.root(), root))
                         .findAny();

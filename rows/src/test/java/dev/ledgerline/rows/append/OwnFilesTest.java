@@ -3,12 +3,14 @@ package dev.ledgerline.rows.append;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.rows.TestCluster;
+import dev.ledgerline.rows.duck.Engine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +84,50 @@ class OwnFilesTest {
         append(Path.of(added));
 
         assertThat(cluster.select("FROM t WHERE day = 8")).containsExactly("(8, 3, 4)");
+    }
+
+    @Test
+    void inputWithTheShownNamesIsNotComparedWithEveryFile() throws IOException {
+        Path input = Files.move(
+                Path.of(cluster.putParquet("t", "b.parquet", "SELECT 8 AS day, 3 AS old, 4 AS price")),
+                folder.resolve("b.parquet"));
+        // Only a listing of the whole table would come across this namesake.
+        DataFile namesake = DataFile.of("far/b.parquet", Files.size(input)).withPartitionValues(Map.of("day", "7"));
+        cluster.client.table("t").commit(Actions.of(List.of(namesake), List.of()));
+
+        append(input);
+
+        assertThat(cluster.select("FROM t WHERE day = 8")).containsExactly("(8, 3, 4)");
+    }
+
+    @Test
+    void aCopyDoesNotBringBackAColumnThatWasDroppedAndAddedAgain() throws IOException {
+        cluster.client.create("u", TableDefinition.of(List.of(mapped("id", "id", 1), mapped("x", "col-3", 3)), List.of()));
+        Path early = Path.of(cluster.putParquet("u", "early.parquet", "SELECT 1 AS id, 2 AS x"));
+        Path late = Files.createDirectory(early.resolveSibling("aB")).resolve("late.parquet");
+        try (Engine engine = Engine.open()) {
+            engine.execute("COPY (SELECT 1 AS id, 2 AS x) TO '" + late + "' (FIELD_IDS {id: 1, x: 2})");
+        }
+        cluster.commit("u", "early.parquet", null);
+        cluster.commit("u", "aB/late.parquet", null);
+
+        for (Path own : List.of(early, late)) {
+            Path copy = Files.copy(own, folder.resolve(own.getFileName()));
+            assertThatThrownBy(() -> cluster.rows.append("u", List.of(copy), AppendOptions.DEFAULTS))
+                    .hasMessageContaining("a copy of the table's file " + own);
+        }
+    }
+
+    @Test
+    @KnownBug("copy-brings-back-a-dropped-column")
+    void norDoesACopyFromASubfolderWithoutFieldIds() throws IOException {
+        cluster.client.create("u", TableDefinition.of(List.of(mapped("id", "id", 1), mapped("x", "col-3", 3)), List.of()));
+        Path own = Path.of(cluster.putParquet("u", "aB/early.parquet", "SELECT 1 AS id, 2 AS x"));
+        cluster.commit("u", "aB/early.parquet", null);
+        Path copy = Files.copy(own, folder.resolve("early.parquet"));
+
+        assertThatThrownBy(() -> cluster.rows.append("u", List.of(copy), AppendOptions.DEFAULTS))
+                .hasMessageContaining("a copy of the table's file " + own);
     }
 
     private void append(Path... files) {
