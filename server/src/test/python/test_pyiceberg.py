@@ -260,6 +260,14 @@ class PyIcebergTest(unittest.TestCase):
         self.assertRaisesRegex(BadRequestError, "Load it again", loaded.scan(snapshot_id=1).to_arrow)
         self.assertEqual(loaded.catalog.load_table(loaded.name()).scan().to_arrow().to_pylist(), [{"id": 2}])
 
+    def test_asking_whether_a_table_exists_does_not_load_it_again(self) -> None:
+        loaded = self.load_and_replace()
+
+        self.assertTrue(loaded.catalog.table_exists(loaded.name()))
+        self.assertFalse(loaded.catalog.table_exists("default.missing"))
+        self.assertFalse(loaded.catalog.table_exists(("other", loaded.name()[-1])))
+        self.assertRaisesRegex(BadRequestError, "Load it again", loaded.scan().to_arrow)
+
     @unittest.expectedFailure  # journal/bugs/iceberg-handle-outlives-a-drop.md
     def test_an_old_table_is_refused_even_after_its_catalog_has_loaded_the_new_one(self) -> None:
         loaded = self.load_and_replace()

@@ -37,10 +37,12 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.arrow.vectorized.VectorizedTableScanIterable;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.common.DynConstructors;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.spark.Spark3Util;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
@@ -585,6 +587,38 @@ class StockSparkTest {
         assertThatThrownBy(() -> read(IcebergGenerics.read(loaded), "a")).hasStackTraceContaining("Load it again");
         assertThat(same("SELECT * FROM reborn")).containsExactly("[2]");
         assertThatThrownBy(() -> read(IcebergGenerics.read(loaded), "a")).hasStackTraceContaining("partition spec");
+    }
+
+    @Test
+    void neitherItsSnapshotsNorAskingWhetherItExistsMovesALoadedTable() throws Exception {
+        for (String mode : List.of("refs", "all")) {
+            try (RESTCatalog catalog = new RESTCatalog()) {
+                catalog.setConf(spark.sessionState().newHadoopConf());
+                catalog.initialize(
+                        mode,
+                        Map.of(
+                                "uri",
+                                coordinator.url() + "/iceberg",
+                                "io-impl",
+                                "org.apache.iceberg.hadoop.HadoopFileIO",
+                                "snapshot-loading-mode",
+                                mode));
+                TableIdentifier name = TableIdentifier.of("default", "asked_" + mode);
+                assertThat(catalog.tableExists(name)).isFalse();
+                append(name.name(), parquet("SELECT 1L AS a"));
+                Table loaded = catalog.loadTable(name);
+                append(name.name(), parquet("SELECT 2L AS a"));
+
+                assertThat(catalog.tableExists(name)).isTrue();
+                assertThat(loaded.snapshots()).contains(loaded.currentSnapshot());
+                assertThat(read(IcebergGenerics.read(loaded), "a")).containsExactly("[1]");
+                assertThat(read(IcebergGenerics.read(catalog.loadTable(name)), "a"))
+                        .containsExactly("[1]", "[2]");
+                append(name.name(), parquet("SELECT 3L AS a"));
+                loaded.refresh();
+                assertThat(read(IcebergGenerics.read(loaded), "a")).containsExactly("[1]", "[2]", "[3]");
+            }
+        }
     }
 
     @Test

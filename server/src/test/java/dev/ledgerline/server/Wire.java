@@ -19,6 +19,7 @@ import java.util.Map;
 public final class Wire implements AutoCloseable {
     private final Socket socket = new Socket();
     private final InputStream in;
+    private boolean headersOnly;
 
     public Wire(String url) {
         URI uri = URI.create(url);
@@ -35,6 +36,7 @@ public final class Wire implements AutoCloseable {
 
     /** Sends a request's line and headers, with a Host unless one is given. */
     public Wire begin(String request, String... headers) {
+        headersOnly = request.startsWith("HEAD ");
         String given = headers.length == 0 ? "" : String.join("\r\n", headers) + "\r\n";
         return send(
                 request + " HTTP/1.1\r\n" + (given.contains("Host:") ? "" : "Host: localhost\r\n") + given + "\r\n");
@@ -75,7 +77,7 @@ public final class Wire implements AutoCloseable {
                 String[] field = line.split(": ?", 2);
                 headers.put(field[0].toLowerCase(Locale.ROOT), field[1]);
             }
-            return new Reply(status, headers, status == 204 || status == 100 ? "" : body(headers));
+            return new Reply(status, headers, headersOnly || status == 204 || status == 100 ? "" : body(headers));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -126,7 +126,11 @@ public record Source(String select, List<Field> columns, Absences absences) {
 
     /** Whether a Parquet file numbers its columns. */
     public static boolean hasFieldIds(Engine engine, Path parquet) {
-        return !ParquetLoader.open(engine, List.of(parquet)).get(0).schema().fieldIds().isEmpty();
+        return !ParquetLoader.open(engine, List.of(parquet))
+                .get(0)
+                .schema()
+                .fieldIds()
+                .isEmpty();
     }
 
     /** The column that a user named, in any letter case. */

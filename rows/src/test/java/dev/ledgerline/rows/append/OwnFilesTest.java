@@ -102,7 +102,8 @@ class OwnFilesTest {
 
     @Test
     void aCopyDoesNotBringBackAColumnThatWasDroppedAndAddedAgain() throws IOException {
-        cluster.client.create("u", TableDefinition.of(List.of(mapped("id", "id", 1), mapped("x", "col-3", 3)), List.of()));
+        cluster.client.create(
+                "u", TableDefinition.of(List.of(mapped("id", "id", 1), mapped("x", "col-3", 3)), List.of()));
         Path early = Path.of(cluster.putParquet("u", "early.parquet", "SELECT 1 AS id, 2 AS x"));
         Path late = Files.createDirectory(early.resolveSibling("aB")).resolve("late.parquet");
         try (Engine engine = Engine.open()) {
@@ -121,7 +122,8 @@ class OwnFilesTest {
     @Test
     @KnownBug("copy-brings-back-a-dropped-column")
     void norDoesACopyFromASubfolderWithoutFieldIds() throws IOException {
-        cluster.client.create("u", TableDefinition.of(List.of(mapped("id", "id", 1), mapped("x", "col-3", 3)), List.of()));
+        cluster.client.create(
+                "u", TableDefinition.of(List.of(mapped("id", "id", 1), mapped("x", "col-3", 3)), List.of()));
         Path own = Path.of(cluster.putParquet("u", "aB/early.parquet", "SELECT 1 AS id, 2 AS x"));
         cluster.commit("u", "aB/early.parquet", null);
         Path copy = Files.copy(own, folder.resolve("early.parquet"));

@@ -46,6 +46,8 @@ public final class IcebergCatalog {
         add("icebergLoadNamespace", "GET", NAMESPACES + "/{namespace}", this::loadNamespace);
         add("icebergListTables", "GET", TABLES + "?" + paging, this::listTables);
         add("icebergLoadTable", "GET", TABLE + "?snapshots&referenced-by", this::loadTable);
+        // Without it, clients find out by a load, which would move the tables that they hold.
+        add("icebergTableExists", "HEAD", TABLE, this::tableExists);
         add("icebergPlan", "POST", TABLE + "/plan", planning::plan);
         add("icebergFetchTasks", "POST", TABLE + "/tasks", planning::fetchTasks);
         // Advertised, so that a writer is told why and not merely that an endpoint is missing.
@@ -100,6 +102,14 @@ public final class IcebergCatalog {
         });
     }
 
+    private void tableExists(Exchange exchange) {
+        TableName name = TableName.parse(exchange.table());
+        exchange.runIn(lanes.tasks(), () -> {
+            name.open(ledger, exchange).describe(name.at());
+            exchange.sendNoContent();
+        });
+    }
+
     private void loadTable(Exchange exchange) {
         TableName name = TableName.parse(exchange.table());
         int snapshots = "refs".equals(exchange.query().optionalText("snapshots"))
@@ -107,8 +117,14 @@ public final class IcebergCatalog {
                 : TableMetadata.ALL_SNAPSHOTS;
         exchange.runIn(lanes.tasks(), () -> {
             Table table = name.open(ledger, exchange);
-            TableInfo info = table.describe(name.at());
-            LoadedVersion.remember(exchange, ROOT + "/v1" + TABLES.replace("{namespace}", NAMESPACE), info);
+            TableInfo named = table.describe(name.at());
+            TableInfo info;
+            if (LoadedVersion.isOnlyListing(exchange)) {
+                info = LoadedVersion.of(exchange, named).map(table::describe).orElse(named);
+            } else {
+                info = named;
+                LoadedVersion.remember(exchange, ROOT + "/v1" + TABLES.replace("{namespace}", NAMESPACE), info);
+            }
             boolean forPyIceberg = Reader.isPyIceberg(exchange);
             ListingReply.sendUnframed(
                     exchange,

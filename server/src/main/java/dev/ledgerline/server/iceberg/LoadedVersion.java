@@ -17,7 +17,20 @@ import org.eclipse.jetty.http.HttpCookie;
 final class LoadedVersion {
     private static final String PREFIX = "ledgerline-version-";
 
+    /** Marks a client that loads tables with the short list of snapshots. */
+    private static final String LAZY = "ledgerline-lazy-snapshots";
+
     private LoadedVersion() {}
+
+    /**
+     * A Java client that loads the short list fetches the long one later, by a request that looks like a load. It takes only
+     * the snapshots from the reply.
+     */
+    static boolean isOnlyListing(Exchange exchange) {
+        return "all".equals(exchange.query().optionalText("snapshots"))
+                && exchange.cookies().stream()
+                        .anyMatch(cookie -> cookie.getName().equals(LAZY));
+    }
 
     /** @param tables the path below which the request names the table */
     static void remember(Exchange exchange, String tables, TableInfo loaded) {
@@ -32,6 +45,9 @@ final class LoadedVersion {
             }
         }
         exchange.addCookie(HttpCookie.build(name, loaded.id()).path(path).build());
+        if ("refs".equals(exchange.query().optionalText("snapshots")) && !Reader.isPyIceberg(exchange)) {
+            exchange.addCookie(HttpCookie.build(LAZY, "true").path(tables).build());
+        }
     }
 
     /** Empty for a client that keeps no cookies. Refuses one that has loaded only an earlier table of the name. */
