@@ -84,7 +84,7 @@ class LostObjectsTest {
 
     @ParameterizedTest(name = "remote: {0}, {1} lost")
     @CsvSource({"false,2", "true,1"})
-    @KnownBug("holes-that-are-seen-late.md")
+    @KnownBug("holes-that-are-seen-late")
     void norIfTheTakeoverAndTheLossTakeLessThanASecond(boolean remote, int lost) {
         assertNothingIsAcknowledgedInAHole(remote, lost, 0);
     }
