@@ -96,7 +96,11 @@ final class Bucket {
     /** Like {@link #putIfAbsent}, for a key that others may want while this process is frozen amid its request. */
     boolean contend(String key, long length, Supplier<InputStream> content) {
         boolean isStaged = length > Store.ONE_WRITE_BYTES && staged.isNeeded();
-        return putIfAbsent(key, length, content, new Attempts("create", location(key), length), isStaged);
+        try {
+            return putIfAbsent(key, length, content, new Attempts("create", location(key), length), isStaged);
+        } catch (StoreException failure) {
+            throw isStaged ? StagedPut.explain(failure) : failure;
+        }
     }
 
     /** Fails unless its first attempt creates the object, since one that went unanswered may land at any time. */

@@ -1,11 +1,11 @@
 package dev.ledgerline.s3;
 
+import dev.ledgerline.core.store.StoreException;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -37,6 +37,13 @@ final class StagedPut {
 
     boolean isNeeded() {
         return Boolean.TRUE.equals(isMinio.get());
+    }
+
+    /** Where a PUT would be told of a full disk, every attempt at a part is told that its body was incomplete. */
+    static StoreException explain(StoreException failure) {
+        return failure.getCause() instanceof S3Exception refusal && Bucket.hasCode(refusal, "IncompleteBody")
+                ? new StoreException(failure.detail() + " MinIO answers so when it has no space left.", refusal)
+                : failure;
     }
 
     /** One attempt, which ends as a conditional PUT would. */
@@ -73,9 +80,11 @@ final class StagedPut {
             }
         } catch (S3Exception refusal) {
             try {
-                client.abortMultipartUpload(
-                        abort -> abort.bucket(bucket).key(key).uploadId(id).overrideConfiguration(timeout));
-            } catch (SdkException leftForMinioToExpire) {
+                // MinIO hangs up after a refusal, so the first attempt often meets a dead connection.
+                new Attempts("abort the upload of", key, 0)
+                        .run(deadline -> client.abortMultipartUpload(abort ->
+                                abort.bucket(bucket).key(key).uploadId(id).overrideConfiguration(deadline)));
+            } catch (StoreException leftForMinioToExpire) {
                 refusal.addSuppressed(leftForMinioToExpire);
             }
             throw refusal;

@@ -125,6 +125,21 @@ class MinioLockTest {
         }
     }
 
+    @Test
+    void aRefusedUploadIsNotLeftBehind() {
+        store.create("taken", ByteBuffer.wrap(filled(10, 1)));
+
+        for (int i = 0; i < 10; i++) {
+            assertThat(store.create("taken", ByteBuffer.wrap(filled(LARGE, 2)))).isFalse();
+        }
+
+        try (S3Client client = clientAt(port)) {
+            assertThat(client.listMultipartUploads(list -> list.bucket("bucket").prefix("store/taken"))
+                            .uploads())
+                    .isEmpty();
+        }
+    }
+
     private static void createBesideHalfSent(String name, int length) throws Exception {
         try (ServerSocket relay = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 S3Client relayed = clientAt(relay.getLocalPort());

@@ -133,6 +133,21 @@ class S3FaultTest {
     }
 
     @Test
+    void aFullMinioIsKnownByRefusingEveryUploadAsIncomplete() {
+        relay.script(upstream ->
+                "HTTP/1.1 200 OK\r\nServer: MinIO\r\nContent-Length: 0\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
+        store.create("first", text("x"));
+        for (int attempt = 0; attempt < 7; attempt++) {
+            relay.script(PASS, error(400, "IncompleteBody"), PASS);
+        }
+
+        assertThatThrownBy(() -> store.create("slot", ByteBuffer.allocate(Store.ONE_WRITE_BYTES + 1)))
+                .isInstanceOfSatisfying(
+                        StoreException.class, failure -> assertThat(StoreException.tellsOfFullStore(failure))
+                                .isTrue());
+    }
+
+    @Test
     void throttlingIsKnownByItsCodeAsWellAsItsStatus() {
         relay.script(error(400, "ThrottlingException"), error(429, "Unheard"));
 
