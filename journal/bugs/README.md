@@ -72,7 +72,9 @@ busy machine.
 | [A table's folder that is copied into a running store can be taken over half copied](half-copied-folder.md) |  |
 | [A writer can take the room that a full store's ballast has made](writers-take-the-ballast.md) |  |
 | [An I/O error on slot 0 stopped the table](unreadable-first-slot.md) |  |
+| [Appending a copy of a table's file can bring back a dropped column's values](copy-brings-back-a-dropped-column.md) |  |
 | [Cleanup can reach the next table if a dropped table's folder is removed](cleanup-in-a-folder-that-is-being-removed.md) |  |
+| [Every Parquet `append` listed all files of a table with a renamed column](parquet-append-listed-every-file.md) |  |
 | [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md) |  |
 | [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md) |  |
 | [PyIceberg reads a null list of structs as an empty one](pyiceberg-null-lists.md) |  |
@@ -216,6 +218,7 @@ busy machine.
 | [A command that may not delete saw a version before coordinators served it](read-only-command-ahead-of-coordinators.md) |  |
 | [A commit landed twice if its coordinator was paused after checking its age](forwarded-copy-outlived-its-key.md) |  |
 | [A committed merge opened again after the upgrade from format 1](merge-reopened-after-the-upgrade.md) |  |
+| [A coordinator did not start on a nearly full MinIO](no-start-on-a-full-minio.md) |  |
 | [A coordinator that came back fetched far more slots than it had missed](returning-coordinator-read-too-much.md) |  |
 | [A create failed if its object was deleted at once](create-fails-when-folder-goes.md) |  |
 | [A create or drop that got `conflict` took effect through a late copy](refused-create-or-drop-landed-later.md) |  |
@@ -259,6 +262,7 @@ busy machine.
 | [One damaged claim made every append `corrupt`](damaged-claim-stopped-appends.md) |  |
 | [One look at a table stopped a Spark session's appends for ever](spark-append-refused-on-suspicion.md) |  |
 | [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md) |  |
+| [Refused uploads in parts were left in MinIO](refused-uploads-piled-up.md) |  |
 | [Renewing a lease could deny a merge that was open](stale-not-found-for-a-lease.md) |  |
 | [Requests that met a table's first create were told that its folder was removed](new-table-taken-for-removed.md) |  |
 | [Restores held bitmaps that nothing counted](restores-held-uncounted-bitmaps.md) |  |
@@ -284,6 +288,7 @@ busy machine.
 | [`bench job` could die while it pinned itself](bench-dies-pinning-itself.md) |  |
 | [`history` silently left out retained versions whose slots were lost](history-left-out-lost-versions.md) |  |
 | [`query` could not read a partition whose year has a plus](year-with-a-plus.md) |  |
+| [`table_exists` and `snapshots()` moved a loaded Iceberg table to another version, or table](iceberg-existence-check-moved-a-table.md) |  |
 | [`verify` could write to the store](verify-could-write.md) |  |
 | [`verify` said sound over lost slots within the retention](lost-first-slots-passed-for-expired.md) |  |
 | [verify --data passed unreadable and falsely described files](verify-data-passes-bad-files.md) |  |
