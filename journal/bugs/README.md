@@ -77,6 +77,7 @@ busy machine.
 | [Every Parquet `append` listed all files of a table with a renamed column](parquet-append-listed-every-file.md) |  |
 | [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md) |  |
 | [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md) |  |
+| [In a versioned bucket, vacuum makes one listing for each absent path](versioned-vacuum-lists-each-absent-path.md) |  |
 | [PyIceberg reads a null list of structs as an empty one](pyiceberg-null-lists.md) |  |
 | [Readers were served a file whose partition column contradicts its committed value](stored-partition-column-contradicts.md) |  |
 | [Roots that a successor owed were left out](roots-owed-by-a-successor.md) |  |

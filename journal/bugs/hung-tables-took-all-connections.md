@@ -1,6 +1,6 @@
 # Hung tables took all of the store's connections
 
-Fixed. What remained of record/03.
+Fixed, except for dozens of tables at once. What remained of record/03.
 
 **Found by** the independent test of the core.
 
@@ -12,7 +12,7 @@ tells a lost store from a sick table found no place either.
 **Fix.** A table's log holds at most twice what is free. Hedges, and tables whose logs have had no answer for 150 ms, stay out of the top
 quarter, but for one call of each table. After half a second, the classes of the other tables divide what those leave. The last place is for calls outside all tables.
 
-**Test.** `IoSchedulingTest.tablesWhoseStoreHangsLeaveConnectionsToTheOthers`.
+**Test.** `IoSchedulingTest.tablesWhoseStoreHangsLeaveConnectionsToTheOthers`. `soDoDozensThatBeginToHangAtOnce` is expected to fail.
 
 **Cost.** While the whole store is silent, a quarter fewer calls are in flight. Nothing is hedged while three quarters are taken. Dozens of busy tables that begin to hang within the same 150 ms can still take all
 places but the last, until their first calls time out. A table whose runs hang while its log answers has no share of its own.

@@ -1,6 +1,6 @@
 # A paused sequencer's slot could land in the log of the next table, if the folder was removed
 
-Fixed. Not listed before. Breaks B3 and F2.
+Fixed, except for the first second on S3. Not listed before. Breaks B3 and F2.
 
 **Found by** the independent test of the fixes to the log.
 
@@ -15,7 +15,7 @@ where it looked like proof of a hole. Followers compared the log's first slot on
 once the log reaches it. The writer [looks behind its slot](holes-that-are-seen-late.md) and answers `outcome_unknown`. In a directory, every
 probe reads slot 0.
 
-**Test.** `RemovedFolderTest`.
+**Test.** `RemovedFolderTest`. Its case of that first second is expected to fail.
 
 **Cost.** 17 bytes in each such object. They follow the CBOR body, where release 0.2.0 does not look, so the format stays 2 and a rollback
 works. One more read for each new floor, and in a directory for each probe. A stray slot costs one takeover, after which takeovers in a

@@ -11,5 +11,6 @@ Fixed for ordinary input. Caused by the fix for [append-of-own-file-misplaces-co
 **Fix.** The table is listed only for input whose names are all physical, or which has Parquet field ids, as Delta's protocol requires under column mapping. Other input can be a copy only of an earlier file with a dropped column, and is looked up by its name in the top folder.
 
 **Test.** `inputWithTheShownNamesIsNotComparedWithEveryFile` and `aCopyDoesNotBringBackAColumnThatWasDroppedAndAddedAgain` in `OwnFilesTest`.
+`norIsInputWithFieldIds` is expected to fail.
 
 **Cost.** One small plan for each such input. The listing remains for input with field ids, and where columns have swapped names. [One rare kind of copy](copy-brings-back-a-dropped-column.md) is no longer recognized.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.table.Ledger;
@@ -97,6 +98,16 @@ class VersionedBucketTest {
         client.deleteObject(delete -> delete.bucket(bucket).key("store/hidden"));
 
         assertThat(store.hiddenAmong(List.of("hidden", "never"))).containsExactly("hidden");
+    }
+
+    @Test
+    @KnownBug("versioned-vacuum-lists-each-absent-path")
+    void namesThatNeverHadAnObjectDoNotCostAListingEach() {
+        store.create("first", ByteBuffer.allocate(1));
+
+        store.hiddenAmong(IntStream.range(0, 100).mapToObj(i -> "d/" + i).toList());
+
+        assertThat(relay.requests().size()).isLessThan(50);
     }
 
     @Test

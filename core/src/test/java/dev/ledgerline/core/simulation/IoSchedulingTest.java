@@ -2,6 +2,7 @@ package dev.ledgerline.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.io.IoScheduler.Kind;
 import dev.ledgerline.core.io.NoAnswerException;
@@ -101,6 +102,12 @@ class IoSchedulingTest {
         assertThat(percentile(100))
                 .as("with the time that it takes to find a log silent")
                 .isLessThan(1000);
+    }
+
+    @Test
+    @KnownBug("hung-tables-took-all-connections")
+    void soDoDozensThatBeginToHangAtOnce() {
+        tablesWhoseStoreHangsLeaveConnectionsToTheOthers(100, 2, 0);
     }
 
     private void hang(String table) {

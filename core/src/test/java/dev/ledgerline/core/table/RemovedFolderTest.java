@@ -53,6 +53,19 @@ class RemovedFolderTest {
         assertWorksThroughout(remote);
     }
 
+    @Test
+    @KnownBug("late-slot-in-a-removed-folder")
+    void norIsItsWriteAcknowledgedOnARemoteStoreWithinASecond() {
+        Node paused = start(true, "old");
+        fill(paused, 20);
+        paused.pauseAt(Kind.CREATE.of("log/"), () -> {
+            cluster.start().table().drop();
+            startAfresh();
+        });
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> paused.send(Edit.add("late", 1), CommitOptions.NONE));
+    }
+
     @ParameterizedTest(name = "remote: {0}, {1}")
     @CsvSource({"false,log/", "true,log/", "false,checkpoints/", "true,checkpoints/", "false,floor/", "true,floor/"})
     void lateObjectsOfEveryKindAreNoPartOfTheNextLog(boolean remote, String folder) {

@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.append;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.KnownBug;
@@ -98,6 +99,19 @@ class OwnFilesTest {
         append(input);
 
         assertThat(cluster.select("FROM t WHERE day = 8")).containsExactly("(8, 3, 4)");
+    }
+
+    @Test
+    @KnownBug("parquet-append-listed-every-file")
+    void norIsInputWithFieldIds() throws IOException {
+        Path input = folder.resolve("b.parquet");
+        try (Engine engine = Engine.open()) {
+            engine.execute("COPY (SELECT 8 AS day, 3 AS old, 4 AS price) TO '" + input + "' (FIELD_IDS 'auto')");
+        }
+        DataFile namesake = DataFile.of("far/b.parquet", Files.size(input)).withPartitionValues(Map.of("day", "7"));
+        cluster.client.table("t").commit(Actions.of(List.of(namesake), List.of()));
+
+        assertThatCode(() -> append(input)).doesNotThrowAnyException();
     }
 
     @Test
