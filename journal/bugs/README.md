@@ -48,6 +48,8 @@ busy machine.
 | `verify` on cold S3 with a full spill cap; vacuum on imported roots and of day-old orphans | Tried, and held |
 | The Java client's times; Flink beyond its tests; an hour under faults | Not tried |
 | Failover of 100 tables on MinIO took 5.5 and 11.4 s on an overloaded machine; a deaf follower of two made the sequencer resign, for 2.4 s | Seen, and not looked into |
+| When a tombstone's first copy is lost, each waiting commit restores it again, which stalled commits for 4 to 10 s. By reading, two coordinators that repair at once could delete both copies | Seen, and not fixed. The loss of both was tried for, and not reproduced |
+| Beside 30 slow tables, a healthy table's feed was up to 6.5 s late. PyIceberg fails on a file with an extra column. A valid `INT96` file with a page of 18 MB is refused at 256 MiB | Each seen once, and not looked into |
 | The outside check lets an outage, a hung command or an unexplained conflict pass, and tolerates twice the retention | [Mended](checks-that-let-a-broken-promise-pass.md), except that the build does not judge the 3 s |
 
 ## Open, wholly or in part
@@ -78,6 +80,7 @@ busy machine.
 | [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md) |  |
 | [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md) |  |
 | [In a versioned bucket, vacuum makes one listing for each absent path](versioned-vacuum-lists-each-absent-path.md) |  |
+| [On a slow store with many busy tables, plans wait 20 s](slow-store-starves-plans.md) |  |
 | [PyIceberg reads a null list of structs as an empty one](pyiceberg-null-lists.md) |  |
 | [Readers were served a file whose partition column contradicts its committed value](stored-partition-column-contradicts.md) |  |
 | [Roots that a successor owed were left out](roots-owed-by-a-successor.md) |  |
