@@ -6,10 +6,12 @@ promises in that list.
 
 ## What the fixes cost together
 
-[Performance](../../docs/performance.md#the-main-job) has the main job before and after. Medians are 6 to 16% slower for commits, plans and the
-merge. Two of the three later runs shared their machine more, so the size is unsettled. No fix was timed alone, S3 was not timed, and the
-fixes after `1e2e2ef4` came too late for it. Vacuum of 2,500 files in a versioned MinIO bucket took 12.7 s instead of 2.6 s, in one run on a
-busy machine.
+[Performance](../../docs/performance.md#the-main-job) has the main job before and after, at `392b746d`. It shows no cost beyond the noise. An earlier
+comparison, at `1e2e2ef4`, had medians that were 6 to 16% slower and a commit p99 of 58 ms against 36, with the busier host on the other side.
+That job has one coordinator and a directory. No fix was timed alone, and followers, S3 and the later fixes were not timed.
+
+Single runs on a busy machine: vacuum of 2,500 files in a versioned MinIO bucket took 12.7 s instead of 2.6 s. On a MinIO that answers in 0.3 to 0.6 s,
+commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](half-sent-slot-locks-minio.md).
 
 ## The numbered bugs
 
