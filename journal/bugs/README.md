@@ -27,7 +27,8 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | 12 | Spreadsheet dates: refused where the column's name tells. A repeated hour: the Delta log holds no offset. Later columns in Iceberg: fixed |
 | 16, uncounted heap | Fixed, except for the paths that a search has found and the tail that merge tasks and Iceberg pages stream, both by reading |
 | 18, 26 | Not reproduced |
-| 19, 20, 21 | Not tried |
+| 19, a worker ends without a message | [Seen once more](failover-on-busy-coordinators.md), while it was paused. The cause is not known |
+| 20, 21 | Not tried |
 | 22, a fault during a takeover | Fixed: 2.4 to 2.6 s in three runs |
 | 23, starved or cold coordinators | Open. Five causes are gone |
 | 25, a healthy sequencer is deposed | Three causes are gone. One that is silent for a second is still replaced |

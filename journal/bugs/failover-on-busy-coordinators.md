@@ -21,8 +21,8 @@ overloaded. Single waits reached 19 s.
 
 **Test** `SuccessionTest.aBusyCoordinatorThatHasBeenAwayTakesOverWithinThreeSeconds`, which is expected to fail. It models the first cause.
 
-**Runs** All are `check/run local --partitions --minio … --seconds 170` on ten cores, with a load average of up to 190 on the
-machine's 32. None kept the 3 s, and none was made on a quiet machine. Those that ran to their end broke no other promise.
+**Runs on a busy machine** All are `check/run local --partitions --minio … --seconds 170` on ten cores, with a load average of up to 190 on the
+machine's 32. None kept the 3 s. Those that ran to their end broke no other promise.
 
 | Code | Seed | Waits over 3 s | Longest |
 | --- | --- | --- | --- |
@@ -36,3 +36,11 @@ machine's 32. None kept the 3 s, and none was made on a quiet machine. Those tha
 Six more runs of 70107 carried a stack sampler. One was stopped early, and the others had such waits too. The one of them that ran to its end also passed the limit
 on memory. The long waits of the last three runs were not traced. In one, the backlog of two returning followers seems to have
 stalled the sequencer, and in another a slot's write took 3.2 s.
+
+**Runs on a quiet machine** [The manual](../../docs/checking.md#results) has three, of which seed 91002 failed. There a coordinator had been
+isolated for 5 s. For about 20 s its watch and its feed then failed with "catching up with the log for 10 s", while the others were killed and
+made mute in turn. The same refusal shows [on a slow store](slow-store-starves-plans.md). Why one reading lasts that long is not established.
+
+The first run of seed 91077 ended in an error of the check: a worker was gone after its pause, without a message, as in known bug 19. Its record,
+judged afterwards, breaks no promise, and its longest wait is 2.0 s; memory was not recorded. The shell that had started the check ended at about
+the time of that pause, which may be the cause. The seed was run once more, under a shell that stayed.
