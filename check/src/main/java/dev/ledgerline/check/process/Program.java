@@ -52,9 +52,13 @@ class Program {
         if (process.isAlive()) {
             return Optional.empty();
         }
-        String end = "a process ended by itself with status " + process.exitValue() + ". See " + log;
+        String end = describeEnd();
         start();
         return Optional.of(end);
+    }
+
+    private String describeEnd() {
+        return "a process ended by itself with status " + process.exitValue() + ". See " + log;
     }
 
     void awaitAnswer(String url) throws InterruptedException {
@@ -69,7 +73,8 @@ class Program {
 
     void signal(String name) throws IOException, InterruptedException {
         if (!signal(process, name)) {
-            throw new IllegalStateException("A process ended by itself. See " + log);
+            throw new IllegalStateException(
+                    "Cannot send SIG" + name + ": " + (process.isAlive() ? "kill failed. See " + log : describeEnd()));
         }
     }
 
