@@ -8,7 +8,7 @@ Fixed.
 
 **Cause.** A tombstone was treated like a claim, which no add can do without.
 
-**Fix.** A tombstone only says which files to look for. If no copy can mend one, a commit looks for all of its files. Vacuum leaves it out of merges and drops it at the usual age, and cleanup does not wait for it. A copy that turns out to be damaged too is deleted.
+**Fix.** A tombstone only says which files to look for. If no copy can mend one, a commit looks for all of its files. Vacuum leaves it out of merges and drops it after the next week's end, and cleanup does not wait for it. A copy that turns out to be damaged too is deleted.
 
 **Test.** `TombstonesTest.withoutEitherCopyCommitsAndUpkeepGoOnAndDeletedFilesStayRefused`.
 

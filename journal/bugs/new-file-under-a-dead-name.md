@@ -8,9 +8,7 @@ Fixed. Listed as known bug 4. Breaks K7 and K8.
 
 **Cause.** Vacuum went by the name alone, and forgot the name once the file was gone.
 
-**Fix.** `ClaimedFiles` asks the store for each file's date. One that was stored after its removal is left, and no delete is sent for one that is absent. That cannot cover a file that is stored between the question and the delete, or a store whose dates a copy has changed. So before it drops its claim, vacuum logs a tombstone of the paths that it deleted, and `VacuumCheck` refuses to add one of those unless the store has a file there. In a table with a root, a file that is not in the table's folder is not reported.
-
-**Limit.** Tombstones are kept for one to two weeks, since they would otherwise grow without bound. A writer that loses its file in that way and commits over a week later is [not refused](deleted-file-committed-after-a-week.md).
+**Fix.** `ClaimedFiles` asks the store for each file's date. One that was stored after its removal is left, and no delete is sent for one that is absent. That cannot cover a file that is stored between the question and the delete, or a store whose dates a copy has changed. So before it drops its claim, vacuum logs a tombstone of the paths that it deleted, [kept for good](deleted-file-committed-after-a-week.md), and `VacuumCheck` refuses to add one of those unless the store has a file there. In a table with a root, a file that is not in the table's folder is not reported.
 
 **Test.** `StoreDatesTest`: `aNewFileUnderADeadFilesNameIsLeftForItsCommit`, `aNewFileThatVacuumDeletedUnderADeadNameCannotBeCommittedUntilItIsBack`, `aPathThatHadNoFileIsNeitherDeletedNorRefused`, `tombstonesDoNotPileUp` and `anImportedFileIsNotReportedAsDeleted`.
 

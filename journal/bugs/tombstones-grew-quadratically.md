@@ -8,8 +8,8 @@ Fixed.
 
 **Cause.** Each vacuum rewrote the week's one tombstone, and the runs that it replaced stay for the retention.
 
-**Fix.** A new tombstone takes in only those of its week that are in its size tier or below, and tiers are twofold (`CompactionPolicy.absorbedBy`). So a path is rewritten at most once for each doubling. The same script left 14 MB after its 25 vacuums.
+**Fix.** A new tombstone takes in only those that are in its size tier or below, and tiers are twofold (`CompactionPolicy.absorbedBy`). So a path is rewritten at most once for each doubling. The same script left 14 MB after its 25 vacuums.
 
 **Test.** `TombstonesTest.aPathIsRewrittenOnceForEachDoublingAndCommitsSearchFewRuns`.
 
-**Cost.** A commit searches one run for each tier in use, in each of two weeks. By calculation, equal hourly vacuums leave at most seven a week, and write each path about five times.
+**Cost.** A commit searches one run for each tier in use. By calculation, equal hourly vacuums leave at most seven a week, and write each path about five times.

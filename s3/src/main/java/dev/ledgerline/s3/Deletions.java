@@ -5,12 +5,16 @@ import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.s3.Bucket.Deleted;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
@@ -25,6 +29,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class Deletions {
     /** A page of versions is sized so that about this many are passed over for each that is wanted. */
     private static final int LISTED_PER_WANTED = 100;
+
+    /** Such a listing may prove too long, which for fewer keys is not worth the risk. */
+    private static final int FEWEST_LISTED_TOGETHER = 4;
 
     /** MinIO refuses a listing that names a step of one or two dots, even among spaces. */
     private static final Pattern REFUSED_STEP = Pattern.compile("(?U)(?<=^|[/\\\\])\\s*\\.\\.?\\s*($|[/\\\\])");
@@ -95,21 +102,55 @@ final class Deletions {
         }
     }
 
-    /** MinIO can end a listing early that starts in mid-folder, so a key that was not listed is asked for by itself. */
+    /** MinIO can end a listing early that starts in mid-folder, so a key that was not listed is asked for again. */
     private List<Version> versionsOf(List<String> keys) {
         NavigableSet<String> wanted = inOrder(keys);
         List<Version> versions = list(wanted, commonPrefix(wanted.first(), wanted.last()), justBefore(wanted.first()));
         versions.forEach(version -> wanted.remove(version.key));
-        for (String key : wanted) {
-            try {
-                versions.addAll(list(inOrder(List.of(key)), key, ""));
-            } catch (StoreException failure) {
-                if (!(failure.getCause() instanceof S3Exception refusal && Bucket.isImpossibleName(refusal))) {
-                    throw failure;
-                }
-            }
-        }
+        versions.addAll(listByPrefix(List.copyOf(wanted)));
         return versions;
+    }
+
+    /** One page settles all {@code sorted} keys if it holds everything that begins as they do. Otherwise they are divided. */
+    private List<Version> listByPrefix(List<String> sorted) {
+        if (sorted.size() < FEWEST_LISTED_TOGETHER) {
+            return sorted.stream().flatMap(key -> listAlone(key).stream()).toList();
+        }
+        String first = sorted.get(0);
+        String last = sorted.get(sorted.size() - 1);
+        int pageSize = Math.min(Bucket.MOST_KEYS, LISTED_PER_WANTED * sorted.size());
+        Optional<ListObjectVersionsResponse> whole = ifPossible(
+                        () -> bucket.listVersions(commonPrefix(first, last), "", null, pageSize))
+                .filter(page -> !page.isTruncated());
+        if (whole.isPresent()) {
+            Set<String> wanted = Set.copyOf(sorted);
+            return versionsIn(whole.get())
+                    .filter(version -> wanted.contains(version.key))
+                    .toList();
+        }
+        int shared = Arrays.mismatch(first.toCharArray(), last.toCharArray());
+        return sorted.stream()
+                .collect(Collectors.groupingBy(key -> key.substring(0, Math.min(key.length(), shared + 1))))
+                .values()
+                .stream()
+                .flatMap(group -> listByPrefix(group).stream())
+                .toList();
+    }
+
+    private List<Version> listAlone(String key) {
+        return ifPossible(() -> list(inOrder(List.of(key)), key, "")).orElse(List.of());
+    }
+
+    /** Empty if the server says that no object can have such a name. */
+    private static <T> Optional<T> ifPossible(Supplier<T> listing) {
+        try {
+            return Optional.of(listing.get());
+        } catch (StoreException failure) {
+            if (failure.getCause() instanceof S3Exception refusal && Bucket.isImpossibleName(refusal)) {
+                return Optional.empty();
+            }
+            throw failure;
+        }
     }
 
     private static NavigableSet<String> inOrder(List<String> keys) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.table.Ledger;
@@ -101,13 +100,27 @@ class VersionedBucketTest {
     }
 
     @Test
-    @KnownBug("versioned-vacuum-lists-each-absent-path")
     void namesThatNeverHadAnObjectDoNotCostAListingEach() {
         store.create("first", ByteBuffer.allocate(1));
 
         store.hiddenAmong(IntStream.range(0, 100).mapToObj(i -> "d/" + i).toList());
 
         assertThat(relay.requests().size()).isLessThan(50);
+    }
+
+    @Test
+    void hiddenNamesThatAListingLeavesOutAreFoundAmongManyLiveOnes() {
+        IntStream.range(0, 700).forEach(i -> store.create("d/" + i + "-live"));
+        List<String> hidden = List.of("d/1", "d/10", "d/17", "d/699");
+        for (String name : hidden) {
+            store.create(name);
+            client.deleteObject(delete -> delete.bucket(bucket).key("store/" + name));
+        }
+        relay.script(
+                FaultyRelay.answer(200, "<ListVersionsResult><IsTruncated>false</IsTruncated></ListVersionsResult>"));
+
+        assertThat(store.hiddenAmong(List.of("d/1", "d/10", "d/11", "d/17", "d/2", "d/699")))
+                .containsExactlyInAnyOrderElementsOf(hidden);
     }
 
     @Test

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -44,6 +45,10 @@ public final class Recovery {
     /** When each object was last found to have no way around it. Guarded by {@link #rebuilding}. */
     private final Map<RunId, Long> lostMillis = new HashMap<>();
 
+    private final AtomicLong mends = new AtomicLong();
+    /** The count of {@link #mends} at the latest of each object of a claim. Guarded by {@link #rebuilding}. */
+    private final Map<String, Long> mended = new HashMap<>();
+
     /** Counted anew after each repair in the log, since someone else's can bring a damaged object back. */
     private record Encounter(RunId id, long repairedSlot) {}
 
@@ -60,6 +65,7 @@ public final class Recovery {
         Map<Encounter, Integer> met = new HashMap<>();
         while (true) {
             TableState before = table.versions().kept(table.head().peek());
+            long mendsBefore = mends.get();
             try {
                 return work.get();
             } catch (CorruptException e) {
@@ -77,7 +83,7 @@ public final class Recovery {
                 } else if (met.merge(new Encounter(id, now.upkeep().repairedSlot()), 1, Integer::sum)
                                 > FALLBACKS_PER_ENCOUNTER
                         || met.size() > MAX_FALLBACKS
-                        || !avoid(id, e)) {
+                        || !avoid(id, e, mendsBefore)) {
                     met.keySet().forEach(encounter -> table.history().acquit(encounter.id()));
                     throw e;
                 }
@@ -87,10 +93,19 @@ public final class Recovery {
 
     /** Returns false if the table cannot do without the object. */
     public boolean avoid(RunId id, CorruptException damage) {
+        return avoid(id, damage, mends.get());
+    }
+
+    private boolean avoid(RunId id, CorruptException damage, long mendsBefore) {
         LockWaits.await(rebuilding, "finding a way around damage");
         try {
+            if (mended.getOrDefault(damage.objectName(), 0L) > mendsBefore) {
+                // One repair serves all the work that was under way.
+                return true;
+            }
             TableState state = table.head().current();
             if (new ClaimCopies(table.storage()).mend(damage, state)) {
+                mended.put(damage.objectName(), mends.incrementAndGet());
                 return true;
             } else if (state.layout().named().noneMatch(id::equals)) {
                 table.history().suspect(id);

@@ -10,7 +10,10 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Upload;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,29 +26,38 @@ public record ClaimCopies(Storage storage) {
     private static final String SUFFIX = "-copy";
     private static final int PIECE_BYTES = 256 << 10;
 
-    /** Copies what has no copy yet. The next vacuum makes up for a failure. */
-    public void keep(TableState state) {
+    /** Copies what has no copy yet, and returns the tombstones that are lost. The next vacuum makes up for a failure. */
+    public List<Claim> keep(TableState state) {
+        List<Claim> lost = new ArrayList<>();
         for (Claim claim : state.layout().claims()) {
-            RunRef run = claim.ref();
-            List<String> lacking = claim.status() == Claim.Status.OWNED || run.isInline()
-                    ? List.of()
-                    : run.objectNames().stream()
-                            .filter(name -> storage.store().size(name + SUFFIX) < 0)
-                            .toList();
-            if (!lacking.isEmpty()) {
-                try {
-                    verify(run);
-                    lacking.forEach(name -> copy(name, name + SUFFIX));
-                } catch (CorruptException e) {
-                    if (!isLostTombstone(claim, e)) {
-                        throw e;
-                    }
-                    LOG.warn("{} Until this tombstone expires, commits look for each file that they add.", e.detail());
-                } catch (StoreException e) {
-                    LOG.warn("A claim has no second copy yet: {}", e.detail());
+            List<String> lacking = claim.status() == Claim.Status.OWNED ? List.of() : withoutCopy(claim.ref());
+            try {
+                for (String name : lacking) {
+                    storage.runs().verifyObject(claim.ref(), name, name);
+                    copy(name, name + SUFFIX);
                 }
+            } catch (CorruptException e) {
+                if (!isLostTombstone(claim, e)) {
+                    throw e;
+                }
+                LOG.warn("{} Until vacuum drops this tombstone, commits look for each file that they add.", e.detail());
+                lost.add(claim);
+            } catch (StoreException e) {
+                LOG.warn("A claim has no second copy yet: {}", e.detail());
             }
         }
+        return lost;
+    }
+
+    private List<String> withoutCopy(RunRef run) {
+        List<String> names = run.objectNames();
+        Set<String> lacking = ConcurrentHashMap.newKeySet();
+        storage.resources().cores().forEachBlocking(names.size(), i -> {
+            if (storage.store().size(names.get(i) + SUFFIX) < 0) {
+                lacking.add(names.get(i));
+            }
+        });
+        return names.stream().filter(lacking::contains).toList();
     }
 
     /** Whether {@code damage} is to {@code claim}, and that is a tombstone which no copy can mend. */
@@ -55,7 +67,11 @@ public record ClaimCopies(Storage storage) {
                 && storage.store().size(damage.objectName() + SUFFIX) < 0;
     }
 
-    /** Puts the object of {@code damage} back, and returns false if it is no claim's or has no copy. */
+    /**
+     * Puts the object of {@code damage} back, and returns whether the work that met it should be tried again. Any number
+     * of processes may do this at once: the object goes only if its copy was read and is sound, and the copy only if it
+     * was read and is not.
+     */
     public boolean mend(CorruptException damage, TableState state) {
         String name = damage.objectName();
         Store store = storage.store();
@@ -66,33 +82,65 @@ public record ClaimCopies(Storage storage) {
         if (claim == null || store.size(name + SUFFIX) < 0) {
             return false;
         }
-        LOG.warn("{} Putting its copy back.", damage.detail());
-        store.delete(List.of(name));
-        copy(name + SUFFIX, name);
-        if (claim.isTombstone()) {
-            try {
-                verify(claim.ref());
-            } catch (CorruptException still) {
-                // The copy has no more to give, and commits do without the tombstone only once it is gone.
-                store.delete(List.of(name + SUFFIX));
+        try {
+            boolean isThere = store.size(name) >= 0;
+            if (isSound(claim, name, name)) {
+                return true;
+            } else if (!isSound(claim, name, name + SUFFIX)) {
+                if (claim.isTombstone()) {
+                    // Commits do without a tombstone only once its copy is gone.
+                    store.delete(List.of(name + SUFFIX));
+                }
+                return claim.isTombstone();
+            }
+            LOG.warn("{} Putting its copy back.", damage.detail());
+            if (isThere) {
+                store.delete(List.of(name));
+            }
+            putBack(name);
+            return true;
+        } catch (CorruptException other) {
+            return holds(claim, other.objectName()) && mend(other, state);
+        }
+    }
+
+    private void putBack(String name) {
+        try {
+            copy(name + SUFFIX, name);
+        } catch (StoreException failure) {
+            // Somebody else may have been quicker.
+            if (storage.store().size(name) < 0) {
+                throw failure;
             }
         }
-        return true;
+    }
+
+    /** @throws CorruptException if damage to the run's manifest keeps it from telling */
+    private boolean isSound(Claim claim, String object, String storedAs) {
+        try {
+            storage.runs().verifyObject(claim.ref(), object, storedAs);
+            return true;
+        } catch (CorruptException damage) {
+            if (!damage.objectName().equals(storedAs)) {
+                throw damage;
+            }
+            return false;
+        }
     }
 
     private static boolean holds(Claim claim, String object) {
         return !claim.ref().isInline() && claim.ref().objectNames().contains(object);
     }
 
-    private void verify(RunRef run) {
-        storage.runs().reopen(run).verifyChecksums(() -> {});
-    }
-
     private void copy(String from, String to) {
         Store store = storage.store();
+        long size = store.size(from);
+        if (size <= 0) {
+            throw CorruptException.missing(from);
+        }
         byte[] buffer = new byte[PIECE_BYTES];
         try (Upload upload = store.upload(to)) {
-            for (Span piece : new Span(0, Math.max(1, store.size(from))).pieces(PIECE_BYTES)) {
+            for (Span piece : new Span(0, size).pieces(PIECE_BYTES)) {
                 store.read(from, piece.offset(), buffer, 0, (int) piece.length());
                 upload.write(ByteBuffer.wrap(buffer, 0, (int) piece.length()));
             }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.commit;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
@@ -76,6 +77,37 @@ final class VacuumCheck {
         if (tombstones.isEmpty()) {
             return;
         }
+        if (!isQuickerToLookForFiles(tombstones) || !areAllStored()) {
+            search(tombstones);
+        }
+        tombstones.forEach(tombstone -> asked.add(tombstone.ref().id()));
+    }
+
+    /** Tombstones grow for ever, and the cost of a small commit must not. */
+    private boolean isQuickerToLookForFiles(List<Claim> tombstones) {
+        long nowMillis = table.nowMillis();
+        long oldBytes = tombstones.stream()
+                .filter(tombstone -> tombstone.isOld(nowMillis))
+                .mapToLong(tombstone -> tombstone.ref().bytes())
+                .sum();
+        return adds.size() <= FILES_AT_ONCE
+                && oldBytes > table.storage().resources().cache().capacityBytes();
+    }
+
+    private boolean areAllStored() {
+        try {
+            return firstAbsent(VacuumCheck::allRows) == null;
+        } catch (LedgerlineException e) {
+            // Such as for a name that the store refuses. The tombstones answer without it.
+            return false;
+        }
+    }
+
+    private static RoaringBitmap allRows(RunRef run) {
+        return RoaringBitmap.bitmapOfRange(0, run.rows());
+    }
+
+    private void search(List<Claim> tombstones) {
         Storage storage = table.storage();
         try {
             if (adds.meets(refs(tombstones))) {
@@ -93,17 +125,23 @@ final class VacuumCheck {
             }
             // A tombstone only says which files to look for.
             lookForFiles(
-                    run -> RoaringBitmap.bitmapOfRange(0, run.rows()),
+                    VacuumCheck::allRows,
                     "which has no file. Vacuum may have deleted it: its record, " + damage.objectName()
                             + ", is damaged");
         }
-        tombstones.forEach(tombstone -> asked.add(tombstone.ref().id()));
     }
 
     private void lookForFiles(Function<RunRef, RoaringBitmap> rows, String ifAbsent) {
+        String absent = objection == null ? firstAbsent(rows) : null;
+        if (absent != null) {
+            objection = "The commit adds '" + absent + "', " + ifAbsent + ". Store it again, best under a new name.";
+        }
+    }
+
+    private @Nullable String firstAbsent(Function<RunRef, RoaringBitmap> rows) {
         for (RunRef run : addRuns) {
             EntryCursor entries = table.storage().runs().open(run).entries(rows.apply(run));
-            for (boolean more = entries.advance(); more && objection == null; ) {
+            for (boolean more = entries.advance(); more; ) {
                 List<String> batch = new ArrayList<>();
                 for (; more && batch.size() < FILES_AT_ONCE; more = entries.advance()) {
                     // Vacuum deletes nothing under an imported root.
@@ -113,11 +151,11 @@ final class VacuumCheck {
                 }
                 String absent = anyAbsent(batch);
                 if (absent != null) {
-                    objection = "The commit adds '" + absent + "', " + ifAbsent
-                            + ". Store it again, best under a new name.";
+                    return absent;
                 }
             }
         }
+        return null;
     }
 
     private @Nullable String anyAbsent(List<String> paths) {

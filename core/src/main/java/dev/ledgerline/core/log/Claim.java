@@ -6,9 +6,9 @@ import java.time.Duration;
 
 /**
  * Paths whose files a vacuum may be deleting, and which therefore cannot be added. Or a <i>tombstone</i>: some paths whose
- * files were deleted in one week, each of which can be added once it has a file again.
+ * files were deleted, each of which can be added once it has a file again.
  *
- * <p>A tombstone is a spent claim whose id holds a mark and the week. So release 0.2 reads it, and refuses its paths.
+ * <p>A tombstone is a spent claim whose id holds a mark and the week of its making. So release 0.2 reads it, and refuses its paths.
  */
 public record Claim(RunRef ref, Status status) {
     private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
@@ -42,8 +42,8 @@ public record Claim(RunRef ref, Status status) {
         return isTombstone(ref.id());
     }
 
-    /** For a tombstone: how many weeks have begun since its own. */
-    public long weeksOld(long nowMillis) {
-        return nowMillis / WEEK_MILLIS - (char) ref.id().high();
+    /** For a tombstone: whether the week after its own has ended. */
+    public boolean isOld(long nowMillis) {
+        return nowMillis / WEEK_MILLIS - (char) ref.id().high() > 1;
     }
 }

@@ -152,6 +152,23 @@ public final class Runs {
         return open(ref);
     }
 
+    /**
+     * Checks that the store holds every byte of one {@code object} of a run, under the name {@code storedAs}. Damage can
+     * also name the run's manifest, which leads to each part.
+     */
+    public void verifyObject(RunRef ref, String object, String storedAs) {
+        store.distrust(storedAs);
+        int part = ref.objectNames().indexOf(object) + (ref.parts() == 1 ? 0 : Layout.MANIFEST);
+        Run run = new Run(
+                ref,
+                i -> StoredObject.named(i == part ? storedAs : Layout.objectName(ref.id(), i), ref.id(), i, store));
+        if (part == Layout.MANIFEST) {
+            run.streams().forEach(run::bounds);
+        } else {
+            new RunVerifier(run).verifyChecksums(part, () -> {});
+        }
+    }
+
     public static boolean isSmall(RunRef ref) {
         return ref.parts() == 1 && ref.bytes() <= SMALL_RUN_BYTES;
     }

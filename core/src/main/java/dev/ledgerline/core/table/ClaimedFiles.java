@@ -9,6 +9,7 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.vacuum.HiddenFiles;
 import dev.ledgerline.core.vacuum.LinkedFolders;
 import dev.ledgerline.core.vacuum.ListedDates;
 import java.util.LinkedHashMap;
@@ -91,7 +92,8 @@ final class ClaimedFiles {
             List<String> absent = paths.stream()
                     .filter(path -> findings.get(path) == absent() && Vacuum.isDataFile(path))
                     .toList();
-            dataFiles.hiddenAmong(absent).forEach(path -> findings.put(path, Finding.DEAD));
+            HiddenFiles.among(absent, dataFiles, storage.resources().cores())
+                    .forEach(path -> findings.put(path, Finding.DEAD));
         });
         return findings;
     }

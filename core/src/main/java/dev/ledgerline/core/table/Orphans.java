@@ -10,6 +10,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.vacuum.DeadFiles;
+import dev.ledgerline.core.vacuum.HiddenFiles;
 import dev.ledgerline.core.vacuum.LinkedFolders;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import java.util.ArrayList;
@@ -90,7 +91,7 @@ final class Orphans {
         for (int i = 0; i < stored.length; i++) {
             (stored[i] ? found : absent).add(paths.get(i));
         }
-        found.addAll(dataFiles.hiddenAmong(absent));
+        found.addAll(HiddenFiles.among(absent, dataFiles, storage.resources().cores()));
         return found;
     }
 

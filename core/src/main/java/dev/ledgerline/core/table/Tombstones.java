@@ -15,34 +15,33 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * Remembers for at least a week which files vacuum has deleted. No store deletes on a condition, so any of them may have
+ * Remembers for good which files vacuum has deleted. No store deletes on a condition, so any of them may have
  * been a new file under a dead name, whose commit is yet to come. Thread-safe.
  */
 record Tombstones(TableLog table, Router router) {
     /**
      * Comes after the last delete of {@code deleted} was answered, and before their claim is dropped.
      *
-     * @param isShortOfRoom leaves it to a later call to merge the week's tombstones
+     * @param isShortOfRoom leaves it to a later call to merge tombstones
      */
     void add(MaskedRun deleted, boolean isShortOfRoom) {
         Storage storage = table.storage();
         TableState state = table.current();
         long nowMillis = table.clock().latestMillis();
-        List<RunRef> sameWeek = new ArrayList<>(in(state)
-                .filter(tombstone -> !isShortOfRoom && tombstone.weeksOld(nowMillis) == 0)
+        List<RunRef> earlier = new ArrayList<>(state.layout().claims().stream()
+                .filter(claim -> !isShortOfRoom && claim.isTombstone())
                 .map(Claim::ref)
                 .toList());
         while (true) {
-            List<RunRef> absorbed = CompactionPolicy.absorbedBy(deleted.liveRows(), sameWeek, RunRef::rows);
+            List<RunRef> absorbed = CompactionPolicy.absorbedBy(deleted.liveRows(), earlier, RunRef::rows);
             try {
                 write(Claim.tombstoneId(storage.newId(state.slot()), nowMillis), deleted, absorbed);
                 return;
             } catch (CorruptException damage) {
-                // A damaged tombstone stays by itself until it is mended or expires.
-                if (!sameWeek.removeIf(run -> run.id().equals(RunId.ofObject(damage.objectName())))) {
+                // A damaged tombstone stays by itself until it is mended or dropped.
+                if (!earlier.removeIf(run -> run.id().equals(RunId.ofObject(damage.objectName())))) {
                     throw damage;
                 }
             }
@@ -57,15 +56,12 @@ record Tombstones(TableLog table, Router router) {
         router.send(new Request.MakeClaim(absorbed.stream().map(RunRef::id).toList(), tombstone));
     }
 
-    void dropExpired() {
+    /** While a lost tombstone stays, no add without a file is accepted. So it goes once its commits are long overdue. */
+    void dropOld(List<Claim> lost) {
         long nowMillis = table.clock().earliestMillis();
-        in(table.current())
-                .filter(tombstone -> tombstone.weeksOld(nowMillis) > 1)
+        lost.stream()
+                .filter(tombstone -> tombstone.isOld(nowMillis))
                 .forEach(tombstone ->
                         router.send(new Request.FinishClaim(tombstone.ref().id())));
-    }
-
-    private static Stream<Claim> in(TableState state) {
-        return state.layout().claims().stream().filter(Claim::isTombstone);
     }
 }

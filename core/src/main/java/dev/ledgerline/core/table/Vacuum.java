@@ -155,8 +155,7 @@ public final class Vacuum {
                 requireNoRefusalSince(refusedBefore);
             });
             if (!dryRun) {
-                new Tombstones(table, router).dropExpired();
-                new ClaimCopies(storage).keep(table.current());
+                new Tombstones(table, router).dropOld(new ClaimCopies(storage).keep(table.current()));
             }
             requireNoRefusalSince(0);
             return new VacuumReport(files, dryRun);

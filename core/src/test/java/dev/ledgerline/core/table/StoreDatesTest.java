@@ -176,7 +176,7 @@ class StoreDatesTest {
         cluster.clock.advance(Duration.ofDays(14));
         vacuum();
 
-        assertThat(node.table().log().current().layout().claims()).isEmpty();
+        assertThat(node.table().log().current().layout().claims()).hasSize(1);
     }
 
     @Test

@@ -5,21 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.SimulatedCrash;
+import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.io.ByteArrayInputStream;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,11 +48,15 @@ class TombstonesTest {
     }
 
     private void addRemoveAndVacuum(String prefix, int files) {
-        Map<String, Long> adds = IntStream.range(0, files).boxed().collect(Collectors.toMap(i -> prefix + i, i -> 1L));
+        addRemoveAndVacuum(IntStream.range(0, files).mapToObj(i -> prefix + i).collect(Collectors.toSet()));
+    }
+
+    private void addRemoveAndVacuum(Set<String> paths) {
+        Map<String, Long> adds = paths.stream().collect(Collectors.toMap(path -> path, path -> 1L));
         node.commit(new Edit(adds, Set.of()));
         node.commit(new Edit(Map.of(), adds.keySet()));
         cluster.clock.advance(LONGER);
-        assertThat(vacuum()).isEqualTo(files);
+        assertThat(vacuum()).isEqualTo(paths.size());
     }
 
     private List<RunRef> tombstones() {
@@ -114,6 +124,7 @@ class TombstonesTest {
     @ValueSource(booleans = {true, false})
     void withoutEitherCopyCommitsAndUpkeepGoOnAndDeletedFilesStayRefused(boolean isLost) {
         addRemoveAndVacuum("dead-", 3);
+        RunRef lost = tombstones().get(0);
         damage(isLost, "", "-copy");
 
         node.commit(Edit.add("dead-1-new", 1));
@@ -126,11 +137,90 @@ class TombstonesTest {
 
         cluster.clock.advance(Duration.ofDays(14));
         vacuum();
-        assertThat(tombstones()).isEmpty();
+        assertThat(tombstones()).hasSize(1).doesNotContain(lost);
+        node.send(Edit.add("never-stored", 1), CommitOptions.NONE);
+        assertCannotAdd("later-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoProcessesThatMendAtOnceKeepBothCopiesWhereverEitherStandsStill(boolean isLost) {
+        addRemoveAndVacuum("dead-", 3);
+        damage(isLost, "");
+        String object = tombstones().get(0).objectNames().get(0);
+        for (int skipped = 0; skipped < 40; skipped++) {
+            for (boolean otherDies : List.of(false, true)) {
+                try (Cluster twin = cluster.fork()) {
+                    Cluster.Node first = twin.start();
+                    Cluster.Node second = twin.start();
+                    first.store.at(skipped, step -> step.name().contains(object), () -> {
+                        if (otherDies) {
+                            second.store.crashAt(0, Kind.CREATE.of(object));
+                        }
+                        try {
+                            second.table().recoverFrom(CorruptException.missing(object));
+                        } catch (SimulatedCrash died) {
+                            assertThat(otherDies).isTrue();
+                        }
+                    });
+                    first.table().recoverFrom(CorruptException.missing(object));
+
+                    assertThat(twin.objects(object)).as("at step %d", skipped).hasSize(2);
+                    twin.assertDurable();
+                }
+            }
+        }
     }
 
     @Test
-    @KnownBug("deleted-file-committed-after-a-week")
+    void commitsThatMetTheSameLossShareOneRepair() {
+        addRemoveAndVacuum("dead-", 3);
+        damage(true, "");
+        String object = tombstones().get(0).objectNames().get(0);
+        Recovery recovery = new Recovery(node.table().log());
+        List<StoreStep> steps = node.store.recordSteps();
+
+        recovery.around(() -> {
+            if (cluster.objects(object).size() == 1) {
+                recovery.avoid(tombstones().get(0).id(), CorruptException.missing(object));
+                steps.clear();
+                throw CorruptException.missing(object);
+            }
+            return true;
+        });
+
+        assertThat(cluster.objects(object)).hasSize(2);
+        assertThat(steps).noneMatch(step -> step.name().contains(object));
+    }
+
+    @Test
+    void oldTombstonesThatOutgrowTheCacheAreSearchedOnlyForAddsWithoutAFile() {
+        Random random = new Random(1);
+        String deleted = "";
+        while (tombstones().stream().mapToLong(RunRef::bytes).sum()
+                <= node.resources.resources().cache().capacityBytes()) {
+            Set<String> paths =
+                    Stream.generate(() -> randomPath(random)).limit(8000).collect(Collectors.toSet());
+            addRemoveAndVacuum(paths);
+            deleted = paths.iterator().next();
+        }
+        cluster.clock.advance(Duration.ofDays(14));
+        node = cluster.start();
+        List<StoreStep> steps = node.store.recordSteps();
+
+        node.commit(Edit.add("new", 1));
+        assertThat(steps).noneMatch(step -> step.name().contains("deadf11e"));
+        node.send(Edit.add("lies-elsewhere", 1), CommitOptions.NONE);
+        assertCannotAdd(deleted);
+    }
+
+    private static String randomPath(Random random) {
+        return IntStream.range(0, 4)
+                .mapToObj(step -> new BigInteger(1200, random).toString(36))
+                .collect(Collectors.joining("/"));
+    }
+
+    @Test
     void aNewFileThatVacuumDeletedUnderADeadNameIsRefusedHoweverLateItsCommit() {
         node.commit(Edit.add("file", 1));
         node.commit(Edit.remove("file"));
