@@ -10,7 +10,11 @@ Open for the first reply, and fixed for its repeats. Listed as known bug 28, and
 
 **Fix.** A coordinator notes the path of a reply that met damage. It produces the next long reply for that path once without sending it, so that one falls back, or is refused as `corrupt` with the object's name. The Java client and the command line repeat by themselves.
 
-**Still open.** The first reply at each coordinator lacks its end line. To avoid that, every long reply would have to be produced twice, or remember what it has sent.
+**Still open.** The first reply at each coordinator lacks its end line, so nobody takes it for whole.
+
+**Why it stays.** The status goes out before the last object is read. Where that object is an only copy, no whole reply exists, and the status can be right only if nothing is sent until all
+is read. That takes the reply's size in memory or on disk, which is unbounded, or two passes, which doubles every large plan and still breaks if the damage comes between them.
+An error line with a regular end would make clients that check only HTTP take a part for the whole. Where a fallback exists, it reads other runs, so going on in it needs a record of the files already sent.
 
 **Test.** `HttpListenerTest.itsRepeatNamesTheDamage`. `soDoesTheFirstReply` is expected to fail.
 

@@ -11,7 +11,7 @@ Fixed. Not listed. Breaks R11.
 **Fix.** That thread now only enforces deadlines. `TableLooks` runs the looks, one at a time for each table. They share one thread while
 they are quick, and get more when some stall. Tables whose last look took over a second have threads of their own.
 
-**Test.** `TableLooksTest`. It tests the new class alone; the stall itself was shown and checked on real processes.
+**Test.** `VersionWatchTest` and `TableLooksTest`.
 
 **Cost.** While tables hang, up to a quarter more threads than the `reads` lane has places. If more followed tables than it has places begin to
 hang at once, others hear of commits late, though by their deadline, until those looks have timed out once.

@@ -18,5 +18,4 @@ the reply ends.
 
 **Cost.** Fewer older versions of such a table stay cached. Weighing one visits its epochs.
 
-**Still uncounted**, by reading: the rows that a `PathSet` has found, between its search and the commit's end (two bytes a path at most), and
-the tail of the version that a merge's tasks or an Iceberg plan's pages stream, which those share.
+Two smaller gaps were [closed later](found-rows-and-shared-tails-were-uncounted.md).

@@ -8,6 +8,11 @@ Open. Listed as known bug 32. No promise is broken, since the manual says to sto
 
 **Cause.** A store has no room that only one client may use.
 
-**Tried and failed.** Refusing commits while the ballast is absent was considered and not built. Writers store their data files themselves, so it would not keep the room. And any failure of the store during a vacuum releases the ballast, so it would stop commits on stores that are not full.
+**Why no fix is possible.** Vacuum may delete nothing before its claim is stored, or it could delete a file that was added again. So it needs room on a store that has none,
+and the only way to make room is to delete the ballast. Delete and create are two calls, in a directory as in a bucket, and stored objects cannot be overwritten.
+Between the two, a writer can store a data file, which it does by itself and without asking a coordinator. More ballasts only allow more tries.
+
+**Considered.** Refusing commits while the ballast is absent stops no data file, and those are what fills a store. Any failure of the store during a vacuum releases the ballast,
+so it would also stop commits on stores that are not full.
 
 **Test.** `FullStoreTest.aWriterLeavesTheRoomThatTheBallastHasMade`, expected to fail.

@@ -165,10 +165,14 @@ class HeapAccountTest {
     void waitersThatHaveGoneGiveUpTheirPlaces() {
         create(TABLE, 1, "long");
         int waiters = 1_500;
-        IntStream.range(0, waiters)
-                .forEach(i -> stalled.add(served.connect().begin("GET " + TABLE + "/changes?from=0&wait=60")));
-        Served.await(
-                "the route is full", () -> served.get(TABLE + "/changes?from=0").status() == 503);
+        Runnable follow = () -> stalled.add(served.connect().begin("GET " + TABLE + "/changes?from=0&wait=60"));
+        // Few at a time: of a burst, the lane of reads may refuse so many that the rest cannot fill the route.
+        Served.await("the route is full", () -> {
+            IntStream.range(0, 25).forEach(i -> follow.run());
+            awaitIdleReads();
+            return served.get(TABLE + "/changes?from=0").body().contains("such requests are in flight");
+        });
+        IntStream.range(stalled.size(), waiters).forEach(i -> follow.run());
         assertAccounted();
 
         stalled.forEach(Wire::close);

@@ -12,6 +12,7 @@ import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.memory.Allowance;
+import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Planner;
@@ -38,6 +39,10 @@ public final class Committer {
     private static final int PATHS_PER_QUICK_PROBE = 8;
 
     private static final int FEW_PATHS = 256;
+
+    /** The rows that fewer paths can find take less than a request's buffers. */
+    private static final int COUNTED_PATHS = 1 << 15;
+
     private static final int MAX_APPS = 10_000;
 
     private final TableLog table;
@@ -73,7 +78,7 @@ public final class Committer {
         if (findings != null) {
             attempt.resolution.assume(findings);
         }
-        if (readCheck == null && request.options().readVersion() != null) {
+        if ((readCheck == null && request.options().readVersion() != null) || attempt.isLarge()) {
             // It keeps its thread, since it holds memory that others wait for in theirs.
             try (attempt) {
                 return Pending.done(attempt.begin().finish());
@@ -93,6 +98,7 @@ public final class Committer {
         private final VacuumCheck vacuumed;
         private final Expiry expiry;
         private final SingleUse singleUse;
+        private final Loan foundRows = table.storage().resources().cache().newLoan();
         private @Nullable ReadCheck readCheck;
         private Allowance.@Nullable Share readMemory;
         /** Held back until the key has been looked for in the newest state, since this may be a repeat. */
@@ -128,6 +134,15 @@ public final class Committer {
 
         @Override
         public void close() {
+            foundRows.close();
+            releaseReadMemory();
+        }
+
+        boolean isLarge() {
+            return resolution.paths() >= COUNTED_PATHS;
+        }
+
+        private void releaseReadMemory() {
             if (readMemory != null) {
                 readMemory.close();
             }
@@ -150,6 +165,10 @@ public final class Committer {
             vacuumed.objectionIn(state);
             expiry.prepare(recent);
             resolution.adds().search(removalsToAvoid(state));
+            if (isLarge()) {
+                foundRows.resize(
+                        resolution.adds().foundBytes() + resolution.removes().foundBytes());
+            }
             try {
                 singleUse.advance(table.head().peek());
                 followRead();
@@ -295,7 +314,7 @@ public final class Committer {
             TableState head = table.current();
             table.versions().requireRetained(head, readVersion);
             try (HeldCondition where = planner.parse(options.where(), head.definition())) {
-                close();
+                releaseReadMemory();
                 Allowance.Share memory = planner.holdSelection(
                         ReadCheck.mostBytes(table.at(head, readVersion).files()) + where.retainedBytes());
                 readMemory = memory;

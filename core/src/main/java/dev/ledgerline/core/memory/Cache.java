@@ -32,6 +32,7 @@ public final class Cache {
     private final CostlyEntries costly;
     private final SharedLoads loads;
     private final Allowance loading;
+    private final SharedLoans shared = new SharedLoans(this::lend);
     private final LongAdder costlyHits = new LongAdder();
 
     // Guarded by this.
@@ -121,6 +122,11 @@ public final class Cache {
     /** An empty loan. */
     public Loan newLoan() {
         return new Loan(this::lend);
+    }
+
+    /** A loan for a thing that several may hold at once, which counts once. It may only be closed. */
+    public Loan sharedLoan(Object thing, long bytes) {
+        return shared.join(thing, bytes);
     }
 
     private synchronized void lend(long moreBytes) {

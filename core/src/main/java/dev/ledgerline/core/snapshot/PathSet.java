@@ -115,6 +115,13 @@ public final class PathSet {
                         .toList());
     }
 
+    /** The heap that the answers take so far. */
+    public long foundBytes() {
+        return found.values().stream()
+                .mapToLong(RoaringBitmap::getLongSizeInBytes)
+                .sum();
+    }
+
     /** The rows found so far, dead ones included. The caller must not change them. */
     List<Rows> rowsFound() {
         return found.entrySet().stream()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.table.Model.Edit;
@@ -47,6 +48,21 @@ class LongerRetentionTest {
         assertRefused(ErrorCode.VERSION_EXPIRED, () -> restored.table().restore(1, CommitOptions.NONE));
         cluster.clock.advance(Duration.ofHours(2));
         assertThat(restored.files(At.version(2))).isEmpty();
+    }
+
+    @Test
+    void anOpenMergeKeepsItsVersionThoughThatIsPastTheOldRetention() {
+        node.append(2);
+        String merge = node.table().merges().open(MergeRequest.of(null, 1)).id();
+        node.append(2);
+        cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));
+
+        node.table().alter(LONGER);
+
+        assertThat(node.files(At.version(2))).containsOnlyKeys("file-1", "file-2");
+        assertRefused(ErrorCode.VERSION_EXPIRED, () -> node.files(At.version(1)));
+        node.handIn(merge, 0, Edit.remove("file-1"));
+        assertThat(node.table().merges().commit(merge)).isEqualTo(6);
     }
 
     @Test

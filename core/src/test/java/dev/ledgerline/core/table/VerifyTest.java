@@ -13,6 +13,7 @@ import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Snapshot;
@@ -49,6 +50,25 @@ class VerifyTest {
             assertThat(fixture.table().verify().problems()).isEmpty();
 
             assertThat(fixture.objects("")).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void verifyingLeavesTheStoresConnectionsToRequests() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            cluster.start().append(7);
+            Cluster.Node node = cluster.start();
+            node.assertCurrent();
+            List<IoClass> classes = new ArrayList<>();
+            node.store.onEveryStep(step -> {
+                if (step.name().contains("/runs/")) {
+                    classes.add(IoClass.current());
+                }
+            });
+
+            assertThat(node.table().verify().problems()).isEmpty();
+
+            assertThat(classes).containsOnly(IoClass.UPKEEP);
         }
     }
 

@@ -24,6 +24,7 @@ import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.http.ListingReply;
 import dev.ledgerline.server.http.MediaTypes;
+import dev.ledgerline.server.routes.ChargedSource;
 import dev.ledgerline.server.routes.ScanSource;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -139,10 +140,11 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                     if (!view.tableId().equals(page.tableId())) {
                         throw LedgerlineException.notFound("The table that this plan was made for has been dropped.");
                     }
-                    reply.accept(new WithoutFirstComma(ScanSource.open(
+                    Listing.Source files = ScanSource.open(
                             table,
                             conditionOf(page.filter(), view),
-                            condition -> scan(table, newest, view, condition, page, fields))));
+                            condition -> scan(table, newest, view, condition, page, fields));
+                    reply.accept(new WithoutFirstComma(ChargedSource.of(files, view, resources.cache())));
                     return view;
                 }));
     }

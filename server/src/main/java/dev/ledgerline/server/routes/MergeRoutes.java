@@ -7,6 +7,7 @@ import dev.ledgerline.core.table.Merges;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
+import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.http.ListingReply;
 import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.http.Role;
@@ -81,7 +82,9 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         exchange.runIn(lanes.tasks(), () -> {
             Table table = tables.open(exchange);
             reply.send(reader -> table.merges().reading(id(exchange), number, task -> {
-                reader.accept(reply.scan(table, task.view(), task.where(), task.columns(), task.range()));
+                Listing.Source scan = reply.scan(table, task.view(), task.where(), task.columns(), task.range());
+                reader.accept(
+                        ChargedSource.of(scan, task.view(), tables.resources().cache()));
                 return task;
             }));
         });

@@ -54,6 +54,14 @@ class CommitLinesTest {
             ChargedSource both = ChargedSource.of(feed, table.read(At.version(2)), cache);
             assertThat(cache.lentBytes()).isGreaterThan(withFeed);
 
+            long withView = cache.lentBytes();
+            ChargedSource twin = ChargedSource.of(feed, table.read(At.version(2)), cache);
+            assertThat(cache.lentBytes())
+                    .as("with a second reader of that version")
+                    .isEqualTo(withView);
+
+            twin.close();
+            assertThat(cache.lentBytes()).isEqualTo(before + withView - withFeed);
             both.close();
             assertThat(cache.lentBytes()).isEqualTo(before);
         }
