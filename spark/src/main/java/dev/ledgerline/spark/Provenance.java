@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +30,7 @@ import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.ExternalRDD;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.QueryExecution;
@@ -37,6 +40,7 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.storage.RDDInfo;
@@ -74,6 +78,9 @@ final class Provenance extends SparkListener {
     private final Map<String, TableMemory> memories = new ConcurrentHashMap<>();
     private final Map<Integer, Set<Source>> sourcesByRdd = new ConcurrentHashMap<>();
 
+    private final CachedQueries caches = new CachedQueries();
+    private final Map<Integer, List<Source>> tablesByCache = new ConcurrentHashMap<>();
+
     /** An eager checkpoint's job is heard of before its query. */
     private final Map<String, List<RDDInfo>> lastJobByExecution = new HashMap<>();
 
@@ -86,6 +93,7 @@ final class Provenance extends SparkListener {
         if (table.isTimeTravel()) {
             return;
         }
+        of(SparkSession.active().sparkContext()).caches.watch(SparkSession.active());
         memory.scanning(
                 table.version(), Source.Way.DRIVER, NamedExpression.newExprId().id());
         memory.scanning(
@@ -127,7 +135,7 @@ final class Provenance extends SparkListener {
                                 .anyMatch(Provenance::isFromProgram))) {
             catchUp(spark);
         }
-        return known.sourcesOf(query);
+        return known.sourcesOf(query.normalized());
     }
 
     /** The VALUES of a statement have a line in its text. */
@@ -136,7 +144,7 @@ final class Provenance extends SparkListener {
     }
 
     private static long madeAt(LeafNode leaf) {
-        return Trees.list(((org.apache.spark.sql.catalyst.plans.logical.LogicalPlan) leaf).output()).stream()
+        return Trees.list(((LogicalPlan) leaf).output()).stream()
                 .mapToLong(column -> column.exprId().id())
                 .max()
                 .orElse(Long.MAX_VALUE);
@@ -161,9 +169,9 @@ final class Provenance extends SparkListener {
                 ErrorCode.BUSY, "Spark did not tell which version these rows were made from. Nothing was committed.");
     }
 
-    private Set<Source> sourcesOf(QueryExecution query) {
+    private Set<Source> sourcesOf(LogicalPlan query) {
         Set<Source> sources = new HashSet<>();
-        for (LeafNode leaf : Trees.nodes(query.normalized(), LeafNode.class)) {
+        for (LeafNode leaf : Trees.nodes(query, LeafNode.class)) {
             if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof LedgerlineTable table) {
                 sources.add(table.ref());
             } else if (leaf instanceof LogicalRDD rows) {
@@ -187,6 +195,7 @@ final class Provenance extends SparkListener {
                 continue;
             }
             sources.addAll(sourcesByRdd.getOrDefault(rdd.id(), Set.of()));
+            sources.addAll(tablesByCache.getOrDefault(rdd.id(), List.of()));
             if (rdd instanceof DataSourceRDD
                     && rdd.getNumPartitions() > 0
                     && rdd.partitions()[0] instanceof DataSourceRDDPartition task
@@ -220,13 +229,33 @@ final class Provenance extends SparkListener {
                 .sorted(Comparator.comparingInt(RDDInfo::id))
                 .toList();
         passDown(rdds);
-        String execution =
-                job.properties() == null ? null : job.properties().getProperty(SQLExecution.EXECUTION_ID_KEY());
+        rdds.stream().filter(rdd -> rdd.storageLevel().isValid()).forEach(this::noteIfCache);
+        Properties properties = Objects.requireNonNullElseGet(job.properties(), Properties::new);
+        String execution = properties.getProperty(SQLExecution.EXECUTION_ID_KEY());
         if (execution != null) {
             lastJobByExecution.put(execution, rdds);
-        } else {
+        }
+        if (execution == null || isRddJobInBatch(execution, properties, rdds)) {
             lookThrough(rdds);
         }
+    }
+
+    private void noteIfCache(RDDInfo stored) {
+        if (!tablesByCache.containsKey(stored.id())) {
+            caches.heldBy(stored.id())
+                    .ifPresent(query -> tablesByCache.put(
+                            stored.id(),
+                            sourcesOf(query).stream()
+                                    .filter(TableRef.class::isInstance)
+                                    .toList()));
+        }
+    }
+
+    /** Such a job of a foreachBatch bears its batch's id. Unlike the stream's own, it runs a query that became an RDD. */
+    private static boolean isRddJobInBatch(String execution, Properties properties, List<RDDInfo> job) {
+        return properties.getProperty(StreamExecution.QUERY_ID_KEY()) != null
+                && execution.equals(properties.getProperty(SQLExecution.EXECUTION_ROOT_ID_KEY()))
+                && job.stream().anyMatch(rdd -> rdd.name().equals(SQLExecutionRDD.class.getSimpleName()));
     }
 
     /** A job outside any query can hand over what a checkpoint or a cache holds, and plans no scan for that. */
@@ -257,12 +286,12 @@ final class Provenance extends SparkListener {
             List<RDDInfo> lastJob = lastJobByExecution.remove(Long.toString(end.executionId()));
             if (end.executionFailure().isEmpty() && end.executionName().exists(MAKE_RDDS::contains)) {
                 // The plan has run, and gives the same RDD again.
-                note(end.qe().executedPlan().execute().id(), sourcesOf(end.qe()));
+                note(end.qe().executedPlan().execute().id(), sourcesOf(end.qe().normalized()));
                 passDown(lastJob == null ? List.of() : lastJob);
             }
             if (end.executionFailure().isEmpty() && mayHandOverRows(end)) {
                 boolean isCollected = end.executionName().exists(COLLECT.asMatchPredicate()::test);
-                for (Source source : sourcesOf(end.qe())) {
+                for (Source source : sourcesOf(end.qe().normalized())) {
                     if (source instanceof TableRef table) {
                         memoryOf(table).add(Scans.look(end.qe(), table, isCollected));
                     }

@@ -10,10 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
 import java.util.List;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -183,6 +185,55 @@ class UntracedRowsTest extends OnSpark {
         sql("UNCACHE TABLE " + table);
 
         assertConflict(() -> overwrite(table, newRow(table)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CACHE", "CACHE LAZY"})
+    void aJobOverACacheThatOnlyBroadcastTheTableIsRemembered(String cache) throws Exception {
+        String table = newTable();
+        sql(cache + " TABLE joined AS SELECT /*+ BROADCAST(t) */ t.* FROM range(10) r JOIN " + table
+                + " t ON r.id = t.id");
+        assertThat(spark.table("joined").queryExecution().toRdd().count()).isEqualTo(4);
+        appendOutside(table, 4, "d");
+        sql("DROP VIEW joined");
+
+        assertConflict(() -> overwrite(table, newRow(table)));
+    }
+
+    private static void inOneBatch(String table, VoidFunction2<Dataset<Row>, Long> body) throws Exception {
+        String input = FOLDER.resolve(table + "-batches").toString();
+        spark.sql("SELECT 1 id").write().parquet(input);
+        spark.readStream()
+                .schema("id INT")
+                .parquet(input)
+                .writeStream()
+                .foreachBatch(body)
+                .option("checkpointLocation", input + "-checkpoint")
+                .trigger(Trigger.AvailableNow())
+                .start()
+                .awaitTermination();
+    }
+
+    @Test
+    void aJobOverACheckpointIsRememberedInsideABatch() throws Exception {
+        String table = newTable();
+        Dataset<Row> kept = spark.table(table).localCheckpoint();
+        inOneBatch(table, (batch, number) -> kept.queryExecution().toRdd().count());
+        appendOutside(table, 4, "d");
+
+        assertConflict(() -> overwrite(table, newRow(table)));
+    }
+
+    @Test
+    void aCheckpointThatABatchOnlyCountsStopsNoOverwrite() throws Exception {
+        String table = newTable();
+        Dataset<Row> kept = spark.table(table).localCheckpoint();
+        inOneBatch(table, (batch, number) -> batch.join(kept, "id").count());
+        appendOutside(table, 4, "d");
+
+        overwrite(table, newRow(table));
+
+        assertThat(ids(table)).containsExactly(9);
     }
 
     @Test
