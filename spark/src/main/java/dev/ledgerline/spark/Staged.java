@@ -49,8 +49,11 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
 
     /** A table that has been created, since tasks need its folder and its id. Spark sees it from its first commit. */
     static final class Creation extends Staged {
+        private final Filler filler;
+
         Creation(LedgerlineTable table) {
             super(table);
+            this.filler = Filler.join(table.ref());
         }
 
         @Override
@@ -61,6 +64,7 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
         /** Without rows there is no commit, so an ordinary empty table takes its place. */
         @Override
         public void commitStagedChanges() {
+            filler.leave();
             if (table.isWritten()) {
                 return;
             }
@@ -80,7 +84,9 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
 
         @Override
         public void abortStagedChanges() {
-            dropIfUnused(table.ref().client());
+            if (filler.leaveAsLast()) {
+                dropIfUnused(table.ref().client());
+            }
         }
     }
 

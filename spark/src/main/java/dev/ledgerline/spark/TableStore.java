@@ -56,6 +56,10 @@ final class TableStore {
         return notes.write(table.id(), paths);
     }
 
+    boolean isNoted(String path) {
+        return notes.anyLists(table.id(), path);
+    }
+
     void withdraw(List<String> noteNames) {
         notes.withdraw(noteNames);
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import java.nio.file.Files;
 import java.util.Optional;
@@ -127,13 +126,24 @@ class NewTableTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-failed-create-stops-its-twin")
     void ofTwoThatShareATableOneThatFailsSparesTheOther() throws Exception {
         Staged healthy = stage("shared_by_two");
 
         stage("shared_by_two").abortStagedChanges();
 
         assertThatCode(() -> writeOne(healthy)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void theLastToFailDropsASharedTable() throws Exception {
+        Staged first = stage("failed_twice");
+        Staged second = stage("failed_twice");
+
+        first.abortStagedChanges();
+        assertThat(client.tables()).contains("failed_twice");
+        second.abortStagedChanges();
+
+        assertThat(client.tables()).doesNotContain("failed_twice");
     }
 
     @Test

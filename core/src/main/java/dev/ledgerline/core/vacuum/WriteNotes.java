@@ -29,6 +29,7 @@ public final class WriteNotes {
 
     private static final Logger LOG = LoggerFactory.getLogger(WriteNotes.class);
     private static final String PREFIX = "_staging/write-";
+    private static final int NAMES_PER_PAGE = 1_000;
 
     private final Store folder;
     private final Platform platform;
@@ -68,6 +69,18 @@ public final class WriteNotes {
         return folder.list(PREFIX, startAfter, limit).stream()
                 .filter(name -> name.compareTo(tooYoung) < 0)
                 .toList();
+    }
+
+    /** Whether any note, however young, lists this path. */
+    public boolean anyLists(String tableId, String path) {
+        List<String> names = folder.list(PREFIX, "", NAMES_PER_PAGE);
+        while (!names.isEmpty()) {
+            if (names.stream().anyMatch(name -> pathsIn(name, tableId).contains(path))) {
+                return true;
+            }
+            names = folder.list(PREFIX, names.get(names.size() - 1), NAMES_PER_PAGE);
+        }
+        return false;
     }
 
     /** None if the note is gone, or if it is that of a dropped table, whose log no longer tells what was committed. */

@@ -1,0 +1,42 @@
+package dev.ledgerline.spark;
+
+import dev.ledgerline.api.LedgerlineException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shows other statements that one is filling a new table, so that they leave it the table if they fail.
+ *
+ * <p>The sign is a note for vacuum, which also clears away that of a killed driver. It lists the table's id as a path,
+ * where no file will be. It is only a hint, so a store that refuses it stops nothing.
+ */
+record Filler(TableRef table, List<String> notes) {
+    private static final Logger LOG = LoggerFactory.getLogger(Filler.class);
+
+    static Filler join(TableRef table) {
+        try {
+            return new Filler(table, new TableStore(table).note(List.of(table.id())));
+        } catch (LedgerlineException e) {
+            LOG.warn("Could not note that {} is being filled: {}", table.name(), e.detail());
+            return new Filler(table, List.of());
+        }
+    }
+
+    void leave() {
+        if (!notes.isEmpty()) {
+            new TableStore(table).withdraw(notes);
+        }
+    }
+
+    /** Looks only once it has left, so that of two which fail at once, one finds nobody. */
+    boolean leaveAsLast() {
+        leave();
+        try {
+            return !new TableStore(table).isNoted(table.id());
+        } catch (LedgerlineException e) {
+            LOG.warn("Could not tell whether another statement is filling {}: {}", table.name(), e.detail());
+            return true;
+        }
+    }
+}
