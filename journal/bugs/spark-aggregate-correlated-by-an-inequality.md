@@ -1,15 +1,19 @@
-# A Spark UPDATE or DELETE fails on an aggregate that is correlated by an inequality
+# A Spark UPDATE or DELETE failed on an aggregate that is correlated by an inequality
 
-Open. Breaks E2. Nothing is written.
+Fixed, but for tables with a `CHAR(n)` column. Breaks E2. Nothing was written.
 
 **Found by** the author, in checking a reported lead.
 
-**How it showed.** `DELETE FROM t WHERE n > (SELECT max(n) FROM o WHERE o.id < t.id)` fails with "Unexpected row-level read
-relations". `EXISTS` and `IN` with an inequality work, and so does such an aggregate in `SET`.
+**How it showed.** `DELETE FROM t WHERE n > (SELECT max(n) FROM o WHERE o.id < t.id)` failed with "Unexpected row-level read
+relations", as did such an aggregate under `IN` or `EXISTS`. Iceberg 1.12 fails alike on its own tables, and Delta Lake 4.4 takes no subquery there.
 
 **Cause.** Spark copies the target to decorrelate the subquery, and its own planning of a rewrite then refuses the copy.
 
-**Test.** `ReplaceTest.aDeleteTakesAnAggregateThatIsCorrelatedByAnInequality`, marked as a known bug.
+**Fix.** The optimizer rule `TargetCopies` makes the copy an ordinary scan of the same version. A catalog's rules run too late for that, so it comes
+in a session extension, which Spark loads from the jar with no setting. It changes only plans with more scans of the target than Spark accepts.
 
-**Tried and failed.** By reading only. Spark fails before it asks the connector for a scan, and a catalog's optimizer rules run
-later still. It would take a session extension, which users would have to configure.
+**Test.** `ReplaceTest.aDeleteTakesAnAggregateThatIsCorrelatedByAnInequality` and
+`ConditionsAsInSparkTest.anAggregateMayReferToTheOuterRowByAnInequality`. Its `soItMayInATableWithACharColumn` is an expected failure.
+
+**Cost.** Every session that has the jar walks each plan once more in each round of its optimizer. A session that gets the jar later, by `ADD JAR`,
+lacks the rule and fails as before. So does a table with a `CHAR(n)` column, since the copy would not be padded as the rewritten rows are.

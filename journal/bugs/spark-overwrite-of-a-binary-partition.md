@@ -1,13 +1,16 @@
-# Spark refuses to overwrite a binary partition
+# Spark refused to overwrite a binary partition
 
-Open. Breaks E7. Nothing is written.
+Fixed. Breaks E7.
 
 **Found by** an independent test of the clients and connectors.
 
-**How it showed.** `REPLACE WHERE c = X'41'` is refused, as if it compared no partition column with a value.
+**How it showed.** `REPLACE WHERE c = X'41'` was refused, as if it compared no partition column with a value.
 
-**Cause.** The connector states no binary value in a plan's condition.
+**Cause.** The connector stated no binary value in a plan's condition.
 
-**Test.** `ReplaceTest.anOverwriteTakesABinaryPartition`, marked as a known bug.
+**Fix.** It states them for partition columns, whose values are exact, so they prune scans too. Bounds of other binary columns have no agreed
+spelling, and still prune nothing.
 
-**Tried and failed.** Not attempted, for lack of time. Such values would also prune scans, which needs tests of its own.
+**Test.** `ReplaceTest.anOverwriteTakesABinaryPartition` and `ConditionsAsInSparkTest.binaryPartitionsAreReadAndOverwrittenByTheirBytes`.
+
+**Cost.** None.

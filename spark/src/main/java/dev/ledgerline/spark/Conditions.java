@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import java.math.BigDecimal;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -25,6 +26,7 @@ import org.apache.spark.sql.sources.LessThanOrEqual;
 import org.apache.spark.sql.sources.Not;
 import org.apache.spark.sql.sources.Or;
 import org.apache.spark.sql.sources.StringStartsWith;
+import org.apache.spark.sql.types.BinaryType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DateType;
 import org.apache.spark.sql.types.StructType;
@@ -117,6 +119,10 @@ final class Conditions {
         if (type == null || type instanceof StructType) {
             return Optional.empty();
         }
+        // Writers spell the bounds of a binary column as they please. A partition value is exact.
+        if (type instanceof BinaryType && !isPartitionColumn(columns[0]) && !isNullTest(filter)) {
+            return Optional.empty();
+        }
         String column = Stream.of(columns[0])
                 .map(step -> '"' + step.replace("\"", "\"\"") + '"')
                 .collect(Collectors.joining("."));
@@ -128,11 +134,15 @@ final class Conditions {
                 .flatMap(first -> translate(right, depth + 1).map(second -> "(" + first + word + second + ")"));
     }
 
+    private static boolean isNullTest(Filter filter) {
+        return filter instanceof IsNull
+                || filter instanceof IsNotNull
+                || (filter instanceof EqualNullSafe same && same.value() == null);
+    }
+
     private static Optional<String> test(Filter filter, String column, DataType type) {
-        if (filter instanceof IsNull || (filter instanceof EqualNullSafe same && same.value() == null)) {
-            return Optional.of(column + " IS NULL");
-        } else if (filter instanceof IsNotNull) {
-            return Optional.of(column + " IS NOT NULL");
+        if (isNullTest(filter)) {
+            return Optional.of(column + (filter instanceof IsNotNull ? " IS NOT NULL" : " IS NULL"));
         } else if (filter instanceof EqualNullSafe same) {
             return literal(same.value(), type)
                     .map(value -> "(" + column + " IS NOT NULL AND " + column + " = " + value + ")");
@@ -176,6 +186,8 @@ final class Conditions {
         } else if (value instanceof String text) {
             // Spark's strings may hold bytes that are not UTF-8, which have become this character by now.
             return text.contains("\uFFFD") ? Optional.empty() : Optional.of("'" + text.replace("'", "''") + "'");
+        } else if (value instanceof byte[] bytes) {
+            return Optional.of("X'" + HexFormat.of().formatHex(bytes) + "'");
         } else if (value != null && type instanceof DateType) {
             return TimeText.date(DateTimeUtils.anyToDays(value)).map(date -> "DATE '" + date + "'");
         } else if (value != null && (type instanceof TimestampType || type instanceof TimestampNTZType)) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.TableInfo;
 import java.util.List;
 import java.util.Map;
@@ -163,7 +162,6 @@ class ReplaceTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-overwrite-of-a-binary-partition")
     void anOverwriteTakesABinaryPartition() {
         sql(
                 "CREATE TABLE ledger.bytes (id INT, c BINARY) PARTITIONED BY (c)",
@@ -176,7 +174,6 @@ class ReplaceTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-aggregate-correlated-by-an-inequality")
     void aDeleteTakesAnAggregateThatIsCorrelatedByAnInequality() {
         create("unequal");
 

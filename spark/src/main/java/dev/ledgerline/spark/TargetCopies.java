@@ -1,0 +1,66 @@
+package dev.ledgerline.spark;
+
+import java.util.List;
+import org.apache.spark.sql.catalyst.optimizer.RewritePredicateSubquery;
+import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
+import org.apache.spark.sql.catalyst.plans.logical.DomainJoin;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.connector.write.RowLevelOperation.Command;
+import org.apache.spark.sql.connector.write.RowLevelOperationTable;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+
+/**
+ * An optimizer rule that saves an UPDATE or DELETE which Spark would fail to plan. It leaves all other plans alone.
+ *
+ * <p>For a subquery with an aggregate that refers to the outer row by an inequality, Spark gathers the distinct outer
+ * values from a copy of the target. It then refuses the copy as one more scan of the files to rewrite. So the copy
+ * becomes an ordinary scan of the same version. The rows that are rewritten never pass through an aggregate, which
+ * tells the two apart.
+ */
+final class TargetCopies extends Rule<LogicalPlan> {
+    @Override
+    public LogicalPlan apply(LogicalPlan plan) {
+        return plan.transformDown(Trees.each(ReplaceData.class, TargetCopies::separated));
+    }
+
+    private static LogicalPlan separated(ReplaceData write) {
+        if (!(write.operation() instanceof Rewrite rewrite) || rewrite.command() == Command.MERGE) {
+            return write;
+        }
+        // Only a rewrite's scan pads a CHAR column, so the copy's values might match none of its rows.
+        if (rewrite.padsColumns()) {
+            return write;
+        }
+        // For IN and EXISTS, Spark would make the copy only after the last chance to change it.
+        LogicalPlan query = Trees.nodes(write.query(), DomainJoin.class).isEmpty()
+                ? write.query()
+                : RewritePredicateSubquery.apply(write.query());
+        List<DataSourceV2Relation> scans = Trees.nodes(query, DataSourceV2Relation.class);
+        int mostScans = rewrite.command() == Command.UPDATE ? 2 : 1;
+        if (scans.stream().filter(scan -> isTarget(scan, rewrite)).count() <= mostScans) {
+            return write;
+        }
+        return write.withNewQuery(query
+                .transformDown(Trees.each(
+                        Aggregate.class,
+                        values -> values.transformDown(Trees.each(
+                                DataSourceV2Relation.class,
+                                scan -> isTarget(scan, rewrite) ? ordinary(scan) : scan)))));
+    }
+
+    private static boolean isTarget(DataSourceV2Relation scan, Rewrite rewrite) {
+        return scan.table() instanceof RowLevelOperationTable target && rewrite.equals(target.operation());
+    }
+
+    private static LogicalPlan ordinary(DataSourceV2Relation scan) {
+        return scan.copy(
+                ((RowLevelOperationTable) scan.table()).table(),
+                scan.output(),
+                scan.catalog(),
+                scan.identifier(),
+                scan.options(),
+                scan.timeTravelSpec());
+    }
+}
