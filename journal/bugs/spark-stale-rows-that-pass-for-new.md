@@ -1,24 +1,41 @@
 # Some stale Spark rows still pass for new ones
 
-Open. What is left of [rows that lose their origin](spark-rows-that-lose-their-origin.md). Breaks E4, E3.
+Open. No fix is possible for five of its six cases. What is left of [rows that lose their origin](spark-rows-that-lose-their-origin.md)
+and of [appends from a checkpoint](spark-append-forgets-what-a-checkpoint-read.md). Near E4 and E3.
 
 **Found by** the authors of the guard, by reading.
 
-**How it showed.** An overwrite removes what was appended since its rows were read if
+**How it showed.** An overwrite removes what was appended since its rows were read, or an append leaves a key twice that it had found absent.
 
-- they come back from files or another table;
-- they were collected, and the append was the application's own;
-- the program has repeated the read, and makes its frame from the old list. After a write or a refusal, a read that only
-  [looks the same](spark-guard-missed-reads-and-ended-early.md) is enough.
+**Cause.** Spark does not tell these jobs from twins that mean what they do. Each twin makes the same calls of the connector, with plans of the
+same steps, and must succeed.
 
-An append of a key that was found absent can leave it twice if
+| | The job that should be stopped | Its twin |
+| --- | --- | --- |
+| 1 | Copies the table to files. Another appends. Overwrites from the files | The same statements, to undo a bad load from a backup |
+| 2 | Collects the table, inserts a row itself, and overwrites with the list | The same statements, to take its own insert back |
+| 3 | Collects the table. Another appends. Collects it again, and overwrites with the old list | Uses the new list, less the appended row. The frames are equal, row for row |
+| 4 | Checkpoints key 9 as absent, twice, and appends both | Checkpoints keys 8 and 9, and appends both |
+| 5 | Checkpoints key 9 as absent, and deletes rows. Another merges 9. Appends | Checkpoints key 8, as an upsert by delete and append does. A refusal would leave the table without the deleted rows or their successors |
+| 6 | Makes key 9, found absent by a broadcast, into a PySpark `.rdd`. Another merges 9. Appends | Also makes that RDD, but appends one that broadcast another table |
 
-- its rows cannot be traced, as when the table was broadcast behind PySpark's `.rdd`;
-- they come from a checkpoint or an RDD, and the same application has added the key, or has removed any files.
+In 1 to 3 even the rows are the same. In 4 and 5 only a value differs. A table has no keys, and the test for absence may be inside a function
+of the user's, so no reading of the files tells which value matters.
 
-**Cause.** Spark does not tell these rows from new ones, or these jobs from ones that mean what they do.
+In 6 the RDD's lineage and Spark's events do not say which broadcast it uses, so a catalog cannot tell. A session extension could, by adding a
+step of its own to the plan of every query that may become an RDD. That was not tried: it changes the plans of ordinary reads.
 
-**Test.** The expected failures of `UnguardedRowsTest` and `ReadsOfTheTargetTest`.
+**The promises.** E4 keeps appends if the replacement's query reads the table. In 1 to 3 it reads files or a list, and E4 then has it replace all
+rows. E3 binds a statement that read its target. In 4 to 6 an earlier action did the reading, and the statement appends its result. One form
+is within E3's words: 4 or 5 with an RDD whose tasks scan the table during the append. E3 would allow a conflict there, but it also
+[stops the twins](spark-append-conflicts-with-own-delete.md), which 0.2.0 ran.
+
+**Delta Lake and Iceberg.** All six ran with PySpark 4.1.2 on tables of Delta Lake 4.4.1 and Iceberg 1.12.0, with default settings and the other
+writer's statement in the same session. Neither refused any. Both removed the appended row in 1 to 3, and held key 9 twice in 4 to 6. Both also
+removed it in an overwrite from a `localCheckpoint()`, where Ledgerline keeps it.
+
+**Test.** The expected failures of `UnguardedRowsTest` and `ReadsOfTheTargetTest`. `TwinJobsTest` holds the six twins, which pass.
 
 **Tried and failed.** Holding appends to suspected reads [stopped unrelated ones](spark-append-refused-on-suspicion.md). Counting an
-application's own commits [left a job without its rows](spark-append-conflicts-with-own-delete.md).
+application's own commits [left a job without its rows](spark-append-conflicts-with-own-delete.md). By reasoning only: checking case 5 where the
+plan shows an anti join would stop its twin between the delete and the append.

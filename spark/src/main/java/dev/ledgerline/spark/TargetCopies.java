@@ -42,12 +42,10 @@ final class TargetCopies extends Rule<LogicalPlan> {
         if (scans.stream().filter(scan -> isTarget(scan, rewrite)).count() <= mostScans) {
             return write;
         }
-        return write.withNewQuery(query
-                .transformDown(Trees.each(
-                        Aggregate.class,
-                        values -> values.transformDown(Trees.each(
-                                DataSourceV2Relation.class,
-                                scan -> isTarget(scan, rewrite) ? ordinary(scan) : scan)))));
+        return write.withNewQuery(query.transformDown(Trees.each(
+                Aggregate.class,
+                values -> values.transformDown(Trees.each(
+                        DataSourceV2Relation.class, scan -> isTarget(scan, rewrite) ? ordinary(scan) : scan)))));
     }
 
     private static boolean isTarget(DataSourceV2Relation scan, Rewrite rewrite) {

@@ -2,11 +2,13 @@ package dev.ledgerline.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -294,5 +296,15 @@ class ConnectorTest extends OnSpark {
 
         assertThat(handle.change().removeCount()).isEqualTo(2000);
         assertThat(handle.change().toBytes()).hasSizeLessThan(200);
+    }
+
+    @Test
+    @KnownBug("spark-catalog-lists-no-tables")
+    void theSessionsCatalogListsTheTables() throws Exception {
+        sql("CREATE TABLE ledger.listed (id INT)");
+
+        assertThatCode(() -> spark.catalog().listTables("ledger", "listed")).doesNotThrowAnyException();
+
+        assertThat(spark.catalog().listTables("ledger", "listed").count()).isOne();
     }
 }

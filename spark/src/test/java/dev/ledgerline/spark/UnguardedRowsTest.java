@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 class UnguardedRowsTest extends OnSpark {
     private static final String BUG = "spark-stale-rows-that-pass-for-new";
 
-    private static Dataset<Row> absentKey(String table) {
-        return spark.range(9, 10)
+    static Dataset<Row> absentKey(int id, String table) {
+        return spark.range(id, id + 1)
                 .selectExpr("CAST(id AS INT) id", "'z' part")
                 .join(spark.table(table).select("id").hint("broadcast"), "id", "anti");
     }
@@ -52,7 +52,7 @@ class UnguardedRowsTest extends OnSpark {
     @KnownBug(BUG)
     void anAppendFromABroadcastBehindAnRddNeverLeavesAKeyTwice() throws Exception {
         String table = newTable();
-        Dataset<Row> loser = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(table));
+        Dataset<Row> loser = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(9, table));
 
         mergeOutside(table, 9, "z");
 
@@ -63,9 +63,9 @@ class UnguardedRowsTest extends OnSpark {
     @KnownBug(BUG)
     void twoCheckpointsOfOneApplicationNeverLeaveAKeyTwice() {
         String table = newTable();
-        Dataset<Row> loser = absentKey(table).localCheckpoint();
+        Dataset<Row> loser = absentKey(9, table).localCheckpoint();
 
-        absentKey(table).localCheckpoint().write().insertInto(table);
+        absentKey(9, table).localCheckpoint().write().insertInto(table);
 
         assertConflict(() -> loser.write().insertInto(table));
     }
@@ -74,7 +74,7 @@ class UnguardedRowsTest extends OnSpark {
     @KnownBug(BUG)
     void anAppendAfterItsApplicationsDeleteNeverLeavesAKeyTwice() throws Exception {
         String table = newTable();
-        Dataset<Row> loser = absentKey(table).localCheckpoint();
+        Dataset<Row> loser = absentKey(9, table).localCheckpoint();
 
         sql("DELETE FROM " + table + " WHERE part = 'c'");
         mergeOutside(table, 9, "z");

@@ -1,0 +1,92 @@
+package dev.ledgerline.spark;
+
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.mergeOutside;
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
+import static dev.ledgerline.spark.UnguardedRowsTest.absentKey;
+import static dev.ledgerline.spark.UntracedRowsTest.overwrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
+import java.util.List;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Test;
+
+/** Ordinary jobs that look like those of {@link UnguardedRowsTest} to the connector. No guard may stop them. */
+class TwinJobsTest extends OnSpark {
+    @Test
+    void aCopyInFilesUndoesABadLoad() throws Exception {
+        String table = newTable();
+        String copy = FOLDER.resolve(table + "-backup").toString();
+        spark.table(table).write().parquet(copy);
+        appendOutside(table, 4, "d");
+
+        overwrite(table, spark.read().parquet(copy));
+
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7);
+    }
+
+    @Test
+    void aJobPutsBackWhatItCollectedBeforeItsOwnInsert() {
+        String table = newTable();
+        Dataset<Row> before = spark.createDataFrame(
+                spark.table(table).collectAsList(), spark.table(table).schema());
+        sql("INSERT INTO " + table + " VALUES (4, 'd')");
+
+        overwrite(table, before);
+
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7);
+    }
+
+    @Test
+    void aJobDropsARowThatItsSecondReadShowed() throws Exception {
+        String table = newTable();
+        assertThat(spark.table(table).collectAsList()).hasSize(4);
+        appendOutside(table, 4, "d");
+        List<Row> wanted = spark.table(table).collectAsList().stream()
+                .filter(row -> row.getInt(0) != 4)
+                .toList();
+
+        overwrite(table, spark.createDataFrame(wanted, spark.table(table).schema()));
+
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7);
+    }
+
+    @Test
+    void anRddThatBroadcastOtherRowsIsAppendedAfterAReadOfTheTable() throws Exception {
+        String table = newTable();
+        String other = newTable();
+        Detour.RDD_WITHOUT_A_QUERY.of(absentKey(8, table));
+        Dataset<Row> unrelated = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(8, other));
+        mergeOutside(table, 9, "z");
+
+        unrelated.write().insertInto(table);
+
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7, 8, 9);
+    }
+
+    @Test
+    void twoCheckpointsAppendDifferentAbsentKeys() {
+        String table = newTable();
+        Dataset<Row> first = absentKey(8, table).localCheckpoint();
+        absentKey(9, table).localCheckpoint().write().insertInto(table);
+
+        first.write().insertInto(table);
+
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7, 8, 9);
+    }
+
+    @Test
+    void aJobThatHasDeletedRowsAppendsTheirSuccessorsDespiteAnothersMerge() throws Exception {
+        String table = newTable();
+        Dataset<Row> successors = absentKey(8, table).localCheckpoint();
+        sql("DELETE FROM " + table + " WHERE part = 'c'");
+        mergeOutside(table, 9, "z");
+
+        successors.write().insertInto(table);
+
+        assertThat(ids(table)).containsExactly(1, 7, 7, 8, 9);
+    }
+}
