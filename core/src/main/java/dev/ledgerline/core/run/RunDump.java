@@ -38,7 +38,8 @@ public final class RunDump {
      */
     public void object(Store store, String name) {
         RunId id = RunId.ofObject(name);
-        String suffix = name.substring(name.lastIndexOf('.') + 1);
+        // A claim's objects have second copies.
+        String suffix = name.substring(name.lastIndexOf('.') + 1).replaceFirst("-copy$", "");
         boolean isManifest = suffix.equals(Layout.MANIFEST_SUFFIX);
         if (id == null || !(isManifest || suffix.matches("\\d{1,7}"))) {
             throw LedgerlineException.badRequest(name + " is not the name of a run's part or manifest.");

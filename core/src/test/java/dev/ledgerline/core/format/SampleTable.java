@@ -39,6 +39,10 @@ final class SampleTable implements AutoCloseable {
     static final String MERGE_WHERE = "day = DATE '2026-12-02'";
 
     static final int MERGED_FILE = 5000;
+
+    /** The file that vacuum has deleted, and so put in a tombstone. Releases before 0.3 had none. */
+    static final int VACUUMED_FILE = 41;
+
     private static final Duration PAUSE = Duration.ofDays(8);
 
     final Ledger ledger;
@@ -62,6 +66,7 @@ final class SampleTable implements AutoCloseable {
         MemoryStore store = new MemoryStore();
         try (SampleTable sample = new SampleTable(store, 1)) {
             sample.ledger.create("t", SampleHistory.DEFINITION);
+            store.create("t/" + SampleHistory.path(VACUUMED_FILE));
             for (int version = 1; version <= SampleHistory.NEWEST; version++) {
                 sample.clock.advance(Duration.ofHours(version % 4 == 0 ? 1 : 0));
                 sample.commit(version);
@@ -121,6 +126,12 @@ final class SampleTable implements AutoCloseable {
         try (ChangeBuilder builder = table().newChange()) {
             CommitOptions stated = version == 2 ? options.withEpoch("stream", 7) : options.withAuthor("ingest");
             return table().commit(build(builder, SampleHistory.lines(version)), stated);
+        }
+    }
+
+    long add(int file) {
+        try (ChangeBuilder builder = table().newChange()) {
+            return table().commit(build(builder, List.of(SampleHistory.add(file))), CommitOptions.NONE);
         }
     }
 

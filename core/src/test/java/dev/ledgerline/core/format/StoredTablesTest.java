@@ -10,6 +10,9 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.table.Inspector;
 import dev.ledgerline.core.table.Merges;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Every release opens the tables that earlier ones wrote. An archive is never changed: a new format adds its own. */
 class StoredTablesTest {
     private static final Path ARCHIVES = Path.of("src/test/resources/formats");
+    private static final Path RELEASE_03 = ARCHIVES.resolve("2-release-0.3.zip");
 
     static Stream<Named<MemoryStore>> tables() throws IOException {
         try (Stream<Path> archives = Files.list(ARCHIVES)) {
@@ -136,6 +140,35 @@ class StoredTablesTest {
             assertThat(sample.plan(NEWEST + 1, "TRUE"))
                     .isEqualTo(expected.stream().sorted().toList());
             assertThat(sample.table().verify().problems()).isEmpty();
+        }
+    }
+
+    @Test
+    void theObjectsOfRelease03StillNameTheirLog() {
+        MemoryStore store = SampleTable.unzip(RELEASE_03);
+
+        for (String folder : List.of("log/", "checkpoints/", "floor/")) {
+            assertThat(store.list(
+                            "t/_ledgerline/" + folder, "t/_ledgerline/" + folder + "000000000000/000000000000", 1000))
+                    .isNotEmpty()
+                    .allSatisfy(name -> assertThat(Envelope.originIn(store.read(name)))
+                            .isEqualTo(Envelope.SLOT
+                                    .read(store, "t/_ledgerline/" + Log.nameOf(0), Slot.class)
+                                    .term()));
+        }
+    }
+
+    @Test
+    void theTombstoneOfRelease03StillKeepsADeletedFileOut() {
+        MemoryStore store = SampleTable.unzip(RELEASE_03);
+        try (SampleTable sample = SampleTable.open(store)) {
+            assertThat(sample.table().verify().problems()).isEmpty();
+
+            assertRefused(ErrorCode.CONFLICT, () -> sample.add(SampleTable.VACUUMED_FILE))
+                    .hasMessageContaining("vacuum has deleted");
+
+            store.create("t/" + SampleHistory.path(SampleTable.VACUUMED_FILE));
+            assertThat(sample.add(SampleTable.VACUUMED_FILE)).isEqualTo(NEWEST + 1);
         }
     }
 
