@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the calls in flight. A class may begin one only while fewer than its limit are under way, so the top of the
  * range is reserved for the log, and the middle for the foreground. Waiting calls go by class, then by arrival.
+ * But on a slow store many logs could fill the range for good, so the foreground goes first while it holds under a quarter.
  *
  * <p>A store may hang for some tables only. So a table's log holds at most a multiple of what is free, tables whose logs
  * are silent stay out of the top of the range, and the classes of the other tables divide what those leave. The last
@@ -65,6 +66,7 @@ final class Connections {
             synchronized (Connections.this) {
                 inFlight--;
                 share.held--;
+                heldByForeground -= ioClass == IoClass.FOREGROUND ? 1 : 0;
                 if (ioClass == IoClass.LOG) {
                     share.heldByLog--;
                     if (answered) {
@@ -83,6 +85,7 @@ final class Connections {
     private final NavigableSet<Place> waiting = new TreeSet<>(
             Comparator.<Place, IoClass>comparing(place -> place.ioClass).thenComparingLong(place -> place.arrival));
     private int inFlight;
+    private int heldByForeground;
     private long arrivals;
 
     Connections(Platform platform, int most) {
@@ -147,6 +150,7 @@ final class Connections {
             return;
         }
         long now = platform.nanoTime();
+        grantForegroundsQuarter(now);
         int heldBySilent = 0;
         for (Share share : shares.values()) {
             heldBySilent += share.silentNanos(now) > SILENCE_NANOS ? share.held : 0;
@@ -157,16 +161,33 @@ final class Connections {
             long silentNanos = share.silentNanos(now);
             if (inFlight < (silentNanos > DOUBT_NANOS ? limitWhileSilent(place) : limitOf(place, heldBySilent))) {
                 each.remove();
-                inFlight++;
-                share.held++;
                 heldBySilent += silentNanos > SILENCE_NANOS ? 1 : 0;
-                if (place.ioClass == IoClass.LOG) {
-                    share.heldByLog++;
-                    share.unansweredSinceNanos = share.unansweredSinceNanos == null ? now : share.unansweredSinceNanos;
-                }
-                place.granted.release();
+                give(place, now);
             }
         }
+    }
+
+    private void grantForegroundsQuarter(long nowNanos) {
+        for (Iterator<Place> each = waiting.iterator();
+                each.hasNext() && heldByForeground < most / 4 && inFlight < most - 1; ) {
+            Place place = each.next();
+            if (place.ioClass == IoClass.FOREGROUND && place.share.silentNanos(nowNanos) <= DOUBT_NANOS) {
+                each.remove();
+                give(place, nowNanos);
+            }
+        }
+    }
+
+    private void give(Place place, long nowNanos) {
+        Share share = place.share;
+        inFlight++;
+        share.held++;
+        heldByForeground += place.ioClass == IoClass.FOREGROUND ? 1 : 0;
+        if (place.ioClass == IoClass.LOG) {
+            share.heldByLog++;
+            share.unansweredSinceNanos = share.unansweredSinceNanos == null ? nowNanos : share.unansweredSinceNanos;
+        }
+        place.granted.release();
     }
 
     /** A table that has recovered finds that out by one call, which need not wait behind those of the others. */

@@ -221,29 +221,40 @@ public final class Log {
      * @throws CorruptException if slots right behind the absent one show that it was written
      */
     public void readToEnd(long first, Consumer<Slot> reader) {
+        readToEndWithin(Long.MAX_VALUE / 2, first, reader);
+    }
+
+    /** Like {@link #readToEnd}, if there are fewer than {@code limit} slots. Otherwise it stops anywhere, and returns false. */
+    public boolean readToEndWithin(long limit, long first, Consumer<Slot> reader) {
         Predicate<Slot> all = slot -> {
             reader.accept(slot);
             return true;
         };
         if (!store.isRemote()) {
-            long absent = reader(SlotReader.Use.KEEP, first, first, Long.MAX_VALUE - 1)
+            long absent = reader(SlotReader.Use.KEEP, first, first, first + limit - 1)
                     .forEachWhile(all);
+            if (absent == first + limit) {
+                return false;
+            }
             // A listing would cost a sequencer too much for every read.
             if (isStored(absent + 1)) {
                 requireNoHole(absent);
             }
-            return;
+            return true;
         }
         for (long next = first; ; ) {
             long from = next;
-            List<Long> listed = watched(() -> list(from, LISTED_SLOTS));
+            List<Long> listed = watched(() -> list(from, (int) Math.min(limit, LISTED_SLOTS)));
+            if (from - first + listed.size() >= limit) {
+                return false;
+            }
             long last = listed.isEmpty() ? from - 1 : listed.get(listed.size() - 1);
             next = reader(SlotReader.Use.KEEP, from, last, last).forEachWhile(all);
             if (next <= last) {
                 requireNoHole(next);
-                return;
+                return true;
             } else if (listed.size() < LISTED_SLOTS) {
-                return;
+                return true;
             }
         }
     }

@@ -206,6 +206,20 @@ public final class History {
         });
     }
 
+    /** The newest root, if it is {@code slots} or more ahead of {@code known} and nothing speaks against it. Else null. */
+    public @Nullable TableState rootAhead(TableState known, int slots) {
+        RootName name = known.upkeep().hasDiverged()
+                ? null
+                : roots.newestFirst().findFirst().orElse(null);
+        if (name == null || name.slot() - known.slot() < slots) {
+            return null;
+        }
+        List<RunId> damaged = known.upkeep().damaged();
+        return readUsable(name, damaged::contains, new ArrayList<>())
+                .map(root -> root.withUpkeep(root.upkeep().avoiding(damaged)))
+                .orElse(null);
+    }
+
     public boolean hasRoots() {
         return roots.newestFirst().findAny().isPresent();
     }

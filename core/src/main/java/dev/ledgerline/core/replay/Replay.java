@@ -11,8 +11,6 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +36,7 @@ public final class Replay {
     private final long affordableTailBytes;
 
     private TableState state;
+    private @Nullable Slot unsynced;
 
     public Replay(Storage storage, Log log, Transitions transitions, TableState start) {
         this.storage = storage;
@@ -49,12 +48,24 @@ public final class Replay {
 
     /** Applies every slot there is, and makes sure that no power cut can take the last one back. */
     public TableState toEnd() {
-        AtomicReference<@Nullable Slot> last = new AtomicReference<>();
-        log.readToEnd(state.slot() + 1, slot -> {
-            apply(slot, Long.MAX_VALUE);
-            last.set(slot);
-        });
-        Optional.ofNullable(last.get()).ifPresent(log::makeDurable);
+        log.readToEnd(state.slot() + 1, this::applyUnsynced);
+        return durable();
+    }
+
+    /** Like {@link #toEnd}, but returns null if that is {@code slots} or more away. The replay can then go on. */
+    public @Nullable TableState toEndWithin(int slots) {
+        return log.readToEndWithin(slots, state.slot() + 1, this::applyUnsynced) ? durable() : null;
+    }
+
+    private void applyUnsynced(Slot slot) {
+        apply(slot, Long.MAX_VALUE);
+        unsynced = slot;
+    }
+
+    private TableState durable() {
+        if (unsynced != null) {
+            log.makeDurable(unsynced);
+        }
         return state;
     }
 

@@ -148,7 +148,9 @@ public final class Feed {
         try {
             SlotBatch batch = SlotBatch.decode(answer);
             TableState known = head.peek();
-            TableState next = sequencer.equals(known.sequencer()) ? replay(known, batch) : known;
+            // A probe crosses a long gap by a root, and holds up no question meanwhile.
+            boolean isNear = batch.first() - known.slot() <= Head.FAR;
+            TableState next = isNear && sequencer.equals(known.sequencer()) ? replay(known, batch) : known;
             // Once cleanup is to pass this process, it starts again from a root, as it would after a probe.
             if (next.slot() > known.slot() && next.upkeep().cleanup().floorSlot() <= known.slot()) {
                 head.offer(known, next);

@@ -48,6 +48,9 @@ public final class Head {
     /** A process that has not seen the log's end for this long may have many slots to fetch. */
     private static final Duration ABSENCE = Duration.ofSeconds(1);
 
+    /** A root takes a few requests to find and read, so it is the shorter way across this many slots. */
+    static final int FAR = 32;
+
     private static final int CACHED_AHEAD = 1000;
 
     private final Storage storage;
@@ -277,19 +280,25 @@ public final class Head {
         return LedgerlineException.busy("The coordinator failed to read the log. Try again.");
     }
 
+    /** The end that the first reading finds is far enough, however the log has grown by the time that a state has it. */
     private void catchUp() {
-        while (true) {
-            TableState known = peek();
-            TableState next = inTurnIfAbsent(() -> readToEnd(known, false));
-            makeServable(next);
-            if (offer(known, next) || peek().slot() >= next.slot()) {
+        record Reading(TableState known, TableState end) {}
+        long needed = Long.MAX_VALUE;
+        do {
+            Reading reading = inTurnIfAbsent(() -> {
+                TableState known = peek();
+                return new Reading(known, readToEnd(known, false));
+            });
+            makeServable(reading.end);
+            if (offer(reading.known, reading.end)) {
                 return;
             }
-        }
+            needed = Math.min(needed, reading.end.slot());
+        } while (peek().slot() < needed);
     }
 
     /** Readings side by side would each fetch all that was missed. In turn, the later ones find it at hand. */
-    private TableState inTurnIfAbsent(Supplier<TableState> reading) {
+    private <T> T inTurnIfAbsent(Supplier<T> reading) {
         long nowNanos = platform.nanoTime();
         if (Math.min(nowNanos - readNanos, nowNanos - movedNanos) < ABSENCE.toNanos()) {
             return reading.get();
@@ -372,7 +381,13 @@ public final class Head {
     /** Returns null if cleanup or damage means that the log cannot be followed from {@code known}. */
     private @Nullable TableState follow(TableState known, boolean surveys) {
         try {
-            TableState next = new Replay(storage, log, Transitions.trusting(storage), known).toEnd();
+            Replay replay = new Replay(storage, log, Transitions.trusting(storage), known);
+            TableState near = replay.toEndWithin(FAR);
+            TableState root = near == null ? history.rootAhead(replay.state(), FAR) : null;
+            if (root != null) {
+                replay = new Replay(storage, log, Transitions.trusting(storage), root);
+            }
+            TableState next = near == null ? replay.toEnd() : near;
             Sequencer own = leadership.sequencer();
             boolean isOwnEnd = own != null && known.isSequencedBy(own.term()) && own.hasSentNothingAfter(next);
             if (surveys) {
@@ -384,7 +399,7 @@ public final class Head {
             // An absent slot may be one that cleanup freed, and a present one a late write into it. Neither can be if
             // the floor, read afterwards, is still behind. A sequencer need not ask: the slot after its last is either
             // unwritten or a fence, and fences are never deleted.
-            return isOwnEnd || log.floor() <= known.slot() ? next : null;
+            return isOwnEnd || log.floor() <= (root == null ? known : root).slot() ? next : null;
         } catch (CorruptException e) {
             // What was read ahead may be a slot that the store has taken back since.
             log.forget(known.slot() + 1, known.slot() + CACHED_AHEAD);

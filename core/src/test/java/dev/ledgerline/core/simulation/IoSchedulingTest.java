@@ -76,6 +76,29 @@ class IoSchedulingTest {
         assertThat(begun.subList(81, 241)).containsOnly(IoClass.FOREGROUND);
     }
 
+    @Test
+    void theLogsOfManyBusyTablesOnASlowStoreDoNotStarveTheForeground() {
+        run(() -> {
+            for (int i = 0; i < 40 * 6; i++) {
+                String table = "busy" + i % 40;
+                platform.start(() -> IoClass.LOG.run(() -> {
+                    while (nowMillis() < 20_000) {
+                        io.once(table, 0, () -> pass(random.nextDouble(50, 500)));
+                    }
+                }));
+            }
+            pass(1000);
+            for (int i = 0; i < 40; i++) {
+                double start = nowMillis();
+                io.once("busy" + i, 0, () -> waitsMillis.add(nowMillis() - start) && pass(100));
+            }
+            pass(21_000);
+        });
+
+        assertThat(waitsMillis).hasSize(40);
+        assertThat(percentile(100)).isLessThan(1000);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 200, 0", "12, 16, 0", "100, 2, 20"})
     void tablesWhoseStoreHangsLeaveConnectionsToTheOthers(int hungTables, int callsEach, int pauseMillis) {
