@@ -9,17 +9,23 @@ overloaded. Single waits reached 19 s.
 
 **Cause** Five causes were removed: the [backlog](backlog-after-takeover.md) after a takeover, [vacuum's dates](vacuum-dates-starved-the-log.md),
 [needless fetches](returning-coordinator-read-too-much.md), [needless terms](healthy-sequencer-deposed.md) and the end of a
-[full checkpoint](full-checkpoint-held-up-commits.md). These remain:
+[full checkpoint](full-checkpoint-held-up-commits.md). So were two more, which sampled stacks showed at the fault where seed 91002 had failed:
 
-- A call to the store takes about 5 ms of processor time, since 256 MiB leave no room for the optimizing compiler. A coordinator
-  that has been away fetches every slot that it missed before it can take over, and does not skip to a newer root.
+- A coordinator that had been away fetched every slot that it had missed, and a takeover did so beside a probe. One such reading took 9.4 s, and left the
+  next one 350 slots behind. A reading that is 32 slots or more behind now goes on from the newest root. A feed leaves such a gap to a probe.
+- That takeover's fetches counted as the log's, and [kept the probes of all tables from a connection](slow-store-starves-plans.md) for 4 s.
+
+These remain:
+
+- A call to the store takes about 5 ms of processor time, since 256 MiB leave no room for the optimizing compiler.
+- Calls that were sent during an isolation keep their connections until they time out, up to 3 s after it has ended.
 - In a heap dump, 65 of the 84 MiB were live. Of those, 10 were buffers that libraries keep for each thread, and 5 the SQL
   parser's tables. Full collections of 0.2 to 0.9 s took 15 to 40% of the time.
 - `verify` fetches every retained slot twice. The check's client repeats it at each coordinator, and it made about half of all calls.
 
 **Fix** None for these. `verify` now counts as upkeep, which leaves connections to requests but saves no processor time.
 
-**Test** `SuccessionTest.aBusyCoordinatorThatHasBeenAwayTakesOverWithinThreeSeconds`, which is expected to fail. It models the first cause.
+**Test** `SuccessionTest.aBusyCoordinatorThatHasBeenAwayTakesOverWithinThreeSeconds`, and `CatchUpTest`. No test shows the causes that remain.
 
 **Runs on a busy machine** All are `check/run local --partitions --minio … --seconds 170` on ten cores, with a load average of up to 190 on the
 machine's 32. None kept the 3 s. Those that ran to their end broke no other promise.
@@ -39,7 +45,7 @@ stalled the sequencer, and in another a slot's write took 3.2 s.
 
 **Runs on a quiet machine** [The manual](../../docs/checking.md#results) has three, of which seed 91002 failed. There a coordinator had been
 isolated for 5 s. For about 20 s its watch and its feed then failed with "catching up with the log for 10 s", while the others were killed and
-made mute in turn. The same refusal shows [on a slow store](slow-store-starves-plans.md). Why one reading lasts that long is not established.
+made mute in turn. That was before the last two fixes.
 
 The first run of seed 91077 ended in an error of the check: a worker was gone after its pause, without a message, as in known bug 19. Its record,
 judged afterwards, breaks no promise, and its longest wait is 2.0 s; memory was not recorded. The shell that had started the check ended at about
