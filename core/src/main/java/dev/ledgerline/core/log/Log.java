@@ -231,8 +231,8 @@ public final class Log {
             return true;
         };
         if (!store.isRemote()) {
-            long absent = reader(SlotReader.Use.KEEP, first, first, first + limit - 1)
-                    .forEachWhile(all);
+            long absent =
+                    reader(SlotReader.Use.KEEP, first, first, first + limit - 1).forEachWhile(all);
             if (absent == first + limit) {
                 return false;
             }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -118,7 +117,6 @@ class SuccessionTest {
 
     /** A call to the store takes a coordinator with 256 MiB about 5 ms of processor time, and this one has one core left. */
     @Test
-    @KnownBug("failover-on-busy-coordinators")
     void aBusyCoordinatorThatHasBeenAwayTakesOverWithinThreeSeconds() {
         try (Cluster cluster = new Cluster(Cluster.DEFINITION.withCheckpointInterval(100))) {
             Cluster.Node frozen = cluster.start("frozen");
