@@ -1,17 +1,19 @@
-# Workers miss the merges of a closed table
+# Workers missed the merges of a closed table
 
-Open, but narrower. Listed as known bug 32. No promise is broken, since the manual states it.
+Fixed. Listed as known bug 32. No promise was broken, since the manual stated it.
 
 **Found by** the author of the limit on open tables, who documented it.
 
-**How it showed.** A crowded coordinator closed a table a minute after the last request for it, although a merge was open. Its workers then got no task, and the merge's idle hour was not counted.
+**How it showed.** A crowded coordinator closed a table although a merge was open, or had closed it before the merge was opened elsewhere. Its workers then got no task until a request
+opened the table, or its turn came, at one table a minute.
 
-**Cause.** Leases and expiry go through the open tables only.
+**Cause.** Leases go through the open tables only.
 
-**Fix.** A table with an open merge is not closed, as long as such tables take at most half of the room for tables.
+**Fix.** A table with an open merge is not closed, as long as such tables take at most half of the room for tables. And while workers ask in vain, `ClosedMerges` goes round the closed
+tables on a thread of its own, and opens those that have a merge for workers. An unchanged table costs one listing.
 
-**Still open.** A coordinator that had closed the table before the merge was opened elsewhere, or has restarted, does not know of the merge until a request or the table's turn opens it. To ask every closed table's log for each lease would cost as much as keeping them open.
+**Test.** `MergeLeasesTest`: `aTableWithAnOpenMergeIsNotClosedForOthers` and `aMergeIsFoundThroughACoordinatorThatHadClosedItsTable`.
 
-**Test.** `MergeLeasesTest.aTableWithAnOpenMergeIsNotClosedForOthers`. `aMergeIsFoundThroughACoordinatorThatHadClosedItsTable` is expected to fail.
-
-**Cost.** Other tables have less room while merges are open.
+**Cost.** Other tables have less room while merges are open. A crowded coordinator with idle workers looks at up to ten closed tables a second, for about a tenth of the time at most.
+So a merge waits at least a second for each ten closed tables before it in the round, and longer on a distant store.
+On an overloaded machine, the last of 151 tables of 2,000 columns got its worker after 44 s, in the first round, which must read each closed table.

@@ -60,6 +60,7 @@ public final class Ledger implements AutoCloseable {
     private final Planner planner;
     private final OpenTables tables;
     private final TableFinder finder;
+    private final ClosedMerges closedMerges;
     private final StoreContact contact;
     private final AtomicReference<@Nullable Long> resignedNanos = new AtomicReference<>();
     private final AtomicInteger leaseTurn = new AtomicInteger();
@@ -73,6 +74,7 @@ public final class Ledger implements AutoCloseable {
         this.tables = new OpenTables(
                 resources, name -> new OpenTable(root, name, resources, planner, peers, process, this::maxTailBytes));
         this.finder = new TableFinder(root, resources, tables);
+        this.closedMerges = new ClosedMerges(tables, finder, resources.platform());
         this.contact = new StoreContact(root, resources.platform(), tables);
         this.nextBallastNanos = resources.platform().nanoTime();
     }
@@ -177,10 +179,14 @@ public final class Ledger implements AutoCloseable {
         List<OpenTable> open = new ArrayList<>(tables.all());
         Collections.rotate(open, leaseTurn.incrementAndGet());
         Duration pause = LEASE_PAUSE.multipliedBy(Math.min(10, 1 + open.size() / 10));
-        return open.stream()
+        Optional<Lease> lease = open.stream()
                 .map(table -> table.lease(pause))
                 .flatMap(Optional::stream)
                 .findFirst();
+        if (lease.isEmpty()) {
+            closedMerges.noteIdleWorker();
+        }
+        return lease;
     }
 
     /** What this process last knew of each open table. Reads nothing. */
@@ -319,6 +325,10 @@ public final class Ledger implements AutoCloseable {
     void discover() {
         tables.fit();
         finder.discover();
+    }
+
+    void findClosedMerges() {
+        closedMerges.step();
     }
 
     /** Keeps room in the store for vacuum's claim of the largest run of removal records. */

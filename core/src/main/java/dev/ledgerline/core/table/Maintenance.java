@@ -76,6 +76,10 @@ public final class Maintenance implements AutoCloseable {
             ledger.discover();
             return false;
         });
+        maintenance.loop("closed-merges", Duration.ofMillis(500), () -> {
+            IoClass.UPKEEP.run(ledger::findClosedMerges);
+            return false;
+        });
         maintenance.loop("contact", Duration.ofMillis(100), () -> {
             ledger.checkContact();
             return false;

@@ -2,6 +2,7 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Origin;
 import dev.ledgerline.core.memory.Allowance;
@@ -40,9 +41,13 @@ final class TableFinder {
     private volatile String lastTurn = "";
 
     /** What a log said at a slot. The id is null if there was no table. */
-    record Summary(long slot, @Nullable String id, long version) {
+    record Summary(long slot, @Nullable String id, long version, boolean needsWorkers) {
         static Summary of(TableState state) {
-            return new Summary(state.slot(), state.exists() ? state.id() : null, state.version());
+            return new Summary(
+                    state.slot(),
+                    state.exists() ? state.id() : null,
+                    state.version(),
+                    state.merges().stream().anyMatch(Entry.MergeOpened::forWorkers));
         }
     }
 
@@ -153,7 +158,7 @@ final class TableFinder {
         return names.filter(name -> tables.peek(name) == null && canBeOpened(name));
     }
 
-    private Stream<String> folders() {
+    Stream<String> folders() {
         return root.folders("").stream().filter(TableFinder::isName).sorted();
     }
 }

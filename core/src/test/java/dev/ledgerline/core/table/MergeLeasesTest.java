@@ -3,7 +3,6 @@ package dev.ledgerline.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -56,13 +55,18 @@ class MergeLeasesTest {
     }
 
     @Test
-    @KnownBug("merges-of-a-closed-table")
     void aMergeIsFoundThroughACoordinatorThatHadClosedItsTable() {
         Cluster.Node b = cluster.start("b");
         b.version();
         crowd(b);
         a.append(1);
         a.table().merges().open(FOR_WORKERS);
+
+        assertThat(b.ledger.lease()).isEmpty();
+        int closed = b.ledger.tables().size() - b.ledger.openCount();
+        for (int visited = 0; visited < closed; visited += 5) {
+            b.ledger.findClosedMerges();
+        }
 
         assertThat(b.ledger.lease()).isPresent();
     }
