@@ -1,6 +1,6 @@
 # A row of only nulls does not come back from CSV
 
-Open where every column is text or binary, and fixed otherwise. Breaks W10 with W3.
+Fixed. Breaks W10 with W3.
 
 **Found by** the author, by reading.
 
@@ -8,12 +8,13 @@ Open where every column is text or binary, and fixed otherwise. Breaks W10 with 
 
 **Cause.** Spreadsheets write their empty rows the same way, and the manual promises that those and repeated headers are skipped.
 
-**Fix.** `query` prints `""` for the first null of such a row whose type has no empty value. It quotes blank strings, and the first field alone of a row that holds only the columns' names. Under a header without quotes, `append` takes all these for data. It counts aloud the empty rows and repeated headers that it still skips.
+**Fix.** `query` marks these rows with quotes that other readers drop. It prints `""` for the first null whose type has no empty value, quotes blank strings, and quotes one field of a row that holds only the columns' names.
+A row of null texts has no spelling of its own, so the header above it has its last name quoted. `append` knows these spellings also where names need quotes, and counts aloud what it still skips.
+With fewer than two names that need no quotes, as with one column, the marks look like a writer that quotes everything. `append` then refuses a row of null texts or of the names, and names JSON Lines as the remedy.
 
-**What stays.** In a column of text, `""` is the empty string, so a row of only null texts has no other spelling than a spreadsheet's empty row. It is skipped and counted. So are the other rows if a column's name needs quotes. A single column of text that holds its own name is refused. JSON Lines carries all of them.
+**Test.** In `QueryTest`: `aRowOfOnlyNullsComesBackFromCsv`, `aRowOfOnlyNullTextsComesBackFromCsv`, `rowsThatLookEmptyOrLikeTheHeaderComeBackFromCsv` and `textsComeBackFromCsvOrAreRefused`.
 
-**Test.** `QueryTest.aRowOfOnlyNullsComesBackFromCsv` and `rowsThatLookEmptyOrLikeTheHeaderComeBackFromCsv`. `aRowOfOnlyNullTextsComesBackFromCsv` is expected to fail.
+**Cost.** A CSV result whose columns are all text waits in the temporary folder until its first row of nulls, or its end. A reader that takes `""` for text in any column gets an empty string for that one null. Files with marks are parsed a second time.
+Another writer's file of texts whose last name alone is quoted without need gives a row of nulls for a row of bare commas. Null texts that are appended to columns of other types are still skipped and counted.
 
-**Cost.** A reader that takes `""` for text in any column, or a table whose column is text where the query's is not, gets an empty string for that one null. A file with rows that look empty or like the header is parsed a second time, up to the last of them.
-
-**Tried and failed.** A mark in the header would change every result, since the header is printed before the rows are known. An extra field breaks other readers.
+**Tried and failed.** Marking every header would change every result. An extra field breaks other readers, and `""` is an empty string to some. Failing the query would stop an ordinary `SELECT DISTINCT` of a column with a null.

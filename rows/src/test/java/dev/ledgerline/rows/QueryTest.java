@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
@@ -171,13 +170,58 @@ class QueryTest {
     }
 
     @Test
-    @KnownBug("csv-row-of-nulls-is-skipped")
     void aRowOfOnlyNullTextsComesBackFromCsv() {
         cluster.client.create("no_texts", table("a string; b string"));
 
         assertThat(cluster.append("no_texts", print("SELECT NULL::VARCHAR a, NULL::VARCHAR b", OutputFormat.CSV))
                         .rows())
                 .isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a, b             | ('x', ''), (NULL, NULL), ('', ''), ('a', 'b'), (NULL, ''), (NULL, NULL) |
+            a, b             | (concat('x', chr(13), chr(10), chr(10)), chr(13)), (' y ', '"'), (NULL, NULL) |
+            "a,1", b, c      | ('a,1', 'b', 'c'), ('', '', ''), (NULL, NULL, NULL) |
+            a, "b""1", c     | ('a', 'b"1', 'c'), ('', NULL, ' ') |
+            "a""1", "b,2"    | ('', ''), ('x', '') |
+            "a;b"            | (''), ('x') |
+            "a""b"           | (''), ('x') |
+            a                | ('x'), (''), ('y,z'), (NULL) | query --format json
+            "a,b"            | (NULL)           | query --format json
+            "a,1", b         | (NULL, NULL)     | query --format json
+            "a,1", b         | ('a,1', 'b')     | give it as JSON
+            "a,1", "b,2"     | ('a,1', 'b,2')   | give it as JSON
+            """)
+    void textsComeBackFromCsvOrAreRefused(String names, String values, String refusal) {
+        String name = "texts" + Integer.toHexString((names + values).hashCode());
+        String rows = "SELECT COLUMNS(*)::VARCHAR FROM (VALUES %s) v(%s)".formatted(values, names);
+        cluster.rows.append(name, List.of(AwkwardRows.saveParquet(model, rows + " LIMIT 0")), AppendOptions.DEFAULTS);
+        String printed = print(rows, OutputFormat.CSV);
+
+        if (refusal == null) {
+            cluster.append(name, printed);
+            assertThat(cluster.select("FROM " + name)).isEqualTo(Schemas.rows(model, rows));
+        } else {
+            assertThatThrownBy(() -> cluster.append(name, printed)).hasMessageContaining(refusal);
+        }
+    }
+
+    @Test
+    void onlyAHeaderAboveNullTextsIsMarkedAlsoAmongJoinedFiles() {
+        String plain = print("SELECT 'x' AS a, NULL::VARCHAR AS b", OutputFormat.CSV);
+        String marked = print("SELECT NULL::VARCHAR AS a, NULL::VARCHAR AS b", OutputFormat.CSV);
+        assertThat(plain + marked).isEqualTo("a,b\nx,\na,\"b\"\n,\n");
+        cluster.client.create("joined", table("a string; b string"));
+
+        cluster.append("joined", plain + ",\n" + marked + plain + ",\n");
+
+        assertThat(cluster.select("FROM joined")).containsExactlyInAnyOrder("(x, NULL)", "(x, NULL)", "(NULL, NULL)");
+    }
+
+    @Test
+    void aWriterThatQuotesEverythingMayStillLeaveEmptyLines() {
+        assertThat(cluster.append("quoted", "\"a\"\n\"x\"\n\n\"y\"\n\n").rows()).isEqualTo(2);
     }
 
     @Test

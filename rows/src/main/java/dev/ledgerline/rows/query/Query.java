@@ -95,7 +95,7 @@ public final class Query implements AutoCloseable {
     /** Runs the query and prints its rows. */
     public List<FilesRead> print(OutputFormat format, Writer out) {
         planFiles();
-        ResultText text = new ResultText(engine.columnsOf(sql, ResultText.Column::new), format, out);
+        ResultText text = new ResultText(engine.columnsOf(sql, ResultText.Column::new), format, out, engine.scratch());
         return stream(text.spell(sql), text::print);
     }
 

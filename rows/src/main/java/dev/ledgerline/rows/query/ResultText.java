@@ -1,18 +1,21 @@
 package dev.ledgerline.rows.query;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.ledgerline.rows.duck.Scratch;
 import dev.ledgerline.rows.duck.Sql;
+import dev.ledgerline.rows.source.CsvSpelling;
 import java.io.IOException;
+import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -20,14 +23,11 @@ import java.util.stream.IntStream;
  * also joins the lines of CSV and JSON, on all cores: handing a string to Java costs more than making it.
  */
 final class ResultText {
-    private static final String NEEDS_QUOTES = "^[\\s\\p{Z}\\x0B\\x1C-\\x1F]*$|[\",\\r\\n]";
-
-    /** A file of one column has no comma to show that these are not its separator. */
-    private static final String NEEDS_QUOTES_ALONE = NEEDS_QUOTES + "|[;|\\t]";
-
     private final List<Column> columns;
     private final OutputFormat format;
     private final Writer out;
+    private final Scratch scratch;
+    private final CsvSpelling csv;
 
     /** A column of the result. */
     record Column(String name, ResultType type) {
@@ -53,10 +53,12 @@ final class ResultText {
         }
     }
 
-    ResultText(List<Column> columns, OutputFormat format, Writer out) {
+    ResultText(List<Column> columns, OutputFormat format, Writer out, Scratch scratch) {
         this.columns = columns;
         this.format = format;
         this.out = out;
+        this.scratch = scratch;
+        csv = new CsvSpelling(columns.stream().map(Column::name).toList());
     }
 
     /** The query whose rows {@link #print} takes. */
@@ -83,15 +85,43 @@ final class ResultText {
     }
 
     private void printLines(ResultSet rows) throws SQLException, IOException {
-        if (format == OutputFormat.CSV) {
-            out.write(columns.stream().map(ResultText::heading).collect(Collectors.joining(",", "", "\n")));
+        if (format == OutputFormat.CSV && isAllText()) {
+            printUpToNulls(rows);
+        } else if (format == OutputFormat.CSV) {
+            out.append(csv.header(false)).append('\n');
         }
         String nulls = nullsAsCsv();
         while (rows.next()) {
             String line = rows.getString(1);
-            out.append(format == OutputFormat.CSV && line.length() < columns.size() ? nulls : line)
+            out.append(format == OutputFormat.CSV && isOfNulls(line) ? nulls : line)
                     .append('\n');
         }
+    }
+
+    /** Only the header can tell a row of null texts from an empty one, so the rows wait until one comes, or none. */
+    private void printUpToNulls(ResultSet rows) throws SQLException, IOException {
+        Path waiting = scratch.newPath();
+        boolean hasNulls = false;
+        try (Writer lines = Files.newBufferedWriter(waiting)) {
+            while (!hasNulls && rows.next()) {
+                String line = rows.getString(1);
+                hasNulls = isOfNulls(line);
+                lines.append(line).append('\n');
+            }
+        }
+        out.append(csv.header(hasNulls)).append('\n');
+        try (Reader lines = Files.newBufferedReader(waiting)) {
+            lines.transferTo(out);
+        }
+        Files.delete(waiting);
+    }
+
+    private boolean isOfNulls(String line) {
+        return line.length() < columns.size();
+    }
+
+    private boolean isAllText() {
+        return columns.stream().allMatch(column -> column.type().isText());
     }
 
     /** Bare commas are a spreadsheet's empty row. A pair of quotes tells this one apart, where it can mean only null. */
@@ -105,12 +135,9 @@ final class ResultText {
     }
 
     private String field(Column column, String text) {
-        String needsQuotes = "regexp_matches(%s, %s)"
-                .formatted(text, Sql.text(columns.size() == 1 ? NEEDS_QUOTES_ALONE : NEEDS_QUOTES));
-        boolean mayStartHeader = text.equals("#1")
-                && columns.size() > 1
-                && columns.stream().allMatch(other -> other.type().isText());
-        return column.asCsv(text, mayStartHeader ? needsQuotes + " OR " + holdsOnlyNames() : needsQuotes);
+        String needsQuotes = "regexp_matches(%s, %s)".formatted(text, Sql.text(csv.needsQuotes()));
+        boolean maySetApart = text.equals("#" + (csv.fieldSetApart() + 1)) && columns.size() > 1 && isAllText();
+        return column.asCsv(text, maySetApart ? needsQuotes + " OR " + holdsOnlyNames() : needsQuotes);
     }
 
     /** Such a row would pass for a repeat of the header, unless it is quoted otherwise. */
@@ -135,10 +162,5 @@ final class ResultText {
     private static String member(Column column, String text) {
         return Sql.text(TextNode.valueOf(column.name()) + ":") + ", "
                 + column.type().asJson(text);
-    }
-
-    private static String heading(Column column) {
-        String name = column.name();
-        return Pattern.compile(NEEDS_QUOTES).matcher(name).find() ? '"' + name.replace("\"", "\"\"") + '"' : name;
     }
 }

@@ -52,12 +52,10 @@ final class CsvFile extends TextFile {
     @Override
     void readRows(Cells cells) throws IOException {
         CsvLayout layout = layout();
-        // A writer that quotes everything quotes missing values too.
-        Cells.Blank blank = quotesItsHeader(layout) ? Cells.Blank.NULL : Cells.Blank.EMPTY;
         line = 1;
         List<@Nullable String> row = new ArrayList<>();
         try (JsonParser parser = open(layout.separator(), true, layout.isPadded());
-                RawLines raw = new RawLines(open(layout.separator(), false, false))) {
+                RawLines raw = new RawLines(open(layout.separator(), false, false), layout.separator())) {
             CsvHeader header = new CsvHeader(layout.header(), find, options);
             titleRows = 0;
             skippedRows = 0;
@@ -72,17 +70,26 @@ final class CsvFile extends TextFile {
             nextRow(parser, row);
             List<@Nullable String> names = new ArrayList<>(row);
             int[] columns = columns(names, cells);
-            boolean isHeaderBare = raw.at(line).stream().noneMatch(CsvFile::isQuoted);
+            boolean hasNoQuotes = raw.at(line).stream().noneMatch(CsvFile::isQuoted);
+            QueryMarks marks = new QueryMarks(names, line, raw, header.mayBeAllText());
+            boolean isHeaderBare = hasNoQuotes || marks.explainHeader();
+            // A writer that quotes everything quotes missing values too.
+            Cells.Blank blank = !isHeaderBare && quotesItsHeader(layout) ? Cells.Blank.NULL : Cells.Blank.EMPTY;
             while (nextRow(parser, row)) {
-                boolean isData = isEmpty(row, columns.length)
-                        ? isHeaderBare && hasQuotedBlank(row, columns.length, raw)
-                        : (isHeaderBare && header.mayBeRepeatedBy(row) && isSetApart(row, raw))
+                boolean isEmpty = isEmpty(row, columns.length);
+                boolean isData = isEmpty
+                        ? marks.isOfNulls(row) || (isHeaderBare && hasQuotedBlank(row, columns.length, raw))
+                        : (header.mayBeRepeatedBy(row) && marks.isSetApart(row, line))
                                 || !header.isRepeatedBy(row, names);
                 if (isData) {
+                    marks.seeData(row, line);
                     requireNoSwallowedRow(row, layout.separator());
                     pass(row, columns, blank, cells);
                 } else if (row.size() > 1 || columns.length == 1) {
                     skippedRows++;
+                    if (!isEmpty) {
+                        marks.seeHeader(row, line);
+                    }
                 }
             }
         }
@@ -92,15 +99,7 @@ final class CsvFile extends TextFile {
     private boolean hasQuotedBlank(List<@Nullable String> row, int width, RawLines raw) throws IOException {
         return row.size() == width
                 && row.stream().anyMatch(Objects::nonNull)
-                && raw.at(line).stream().anyMatch(CsvFile::isQuoted);
-    }
-
-    /** {@code query} quotes the first field alone, without need, of a row that would pass for its header. */
-    private boolean isSetApart(List<@Nullable String> row, RawLines raw) throws IOException {
-        List<String> fields = raw.at(line);
-        return fields.size() > 1
-                && fields.get(0).equals('"' + row.get(0) + '"')
-                && fields.stream().skip(1).noneMatch(CsvFile::isQuoted);
+                && raw.textOf(line, row).contains("\"");
     }
 
     private static boolean isQuoted(String rawField) {

@@ -89,7 +89,7 @@ final class CsvHeader {
         List<String> others = namesIn(row);
         if (others.equals(names)) {
             if (!marked && (row.equals(header) ? named == 1 && isText(0) : mayBeValues(row))) {
-                throw new BadValue("this row may be a value or a repeat of the header. Remove it, or give it as JSON.");
+                throw mayBeValue();
             }
             return true;
         }
@@ -101,6 +101,17 @@ final class CsvHeader {
                     + " Give each file separately.");
         }
         return false;
+    }
+
+    static BadValue mayBeValue() {
+        return new BadValue("this row may be a value or a repeat of the header. Remove it, or give it as JSON.");
+    }
+
+    /** Whether no column is known to have a type without an empty value. */
+    boolean mayBeAllText() {
+        return columns.stream()
+                .flatMap(Optional::stream)
+                .allMatch(column -> column.type() == Primitive.STRING || column.type() == Primitive.BINARY);
     }
 
     private boolean mayBeValues(List<@Nullable String> row) {

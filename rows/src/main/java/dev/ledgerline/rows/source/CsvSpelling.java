@@ -1,0 +1,79 @@
+package dev.ledgerline.rows.source;
+
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How {@code query} spells CSV under some names. It quotes only what needs it, so that a needless pair of quotes, which
+ * other readers drop, can tell {@code append} something.
+ */
+public final class CsvSpelling {
+    private static final String NEEDS_QUOTES = "^[\\s\\p{Z}\\x0B\\x1C-\\x1F]*\\z|[\",\\r\\n]";
+
+    /** A file of one column has no comma to show that these are not its separator. */
+    private static final String NEEDS_QUOTES_ALONE = NEEDS_QUOTES + "|[;|\\t]";
+
+    private static final int NONE = -1;
+
+    private final List<? extends @Nullable String> names;
+    private final Pattern needsQuotes;
+
+    /** The positions of the names that need no quotes. */
+    private final int[] bare;
+
+    public CsvSpelling(List<? extends @Nullable String> names) {
+        this.names = names;
+        needsQuotes = Pattern.compile(names.size() == 1 ? NEEDS_QUOTES_ALONE : NEEDS_QUOTES);
+        bare = IntStream.range(0, names.size())
+                .filter(i -> names.get(i) != null && !needsQuotes(names.get(i)))
+                .toArray();
+    }
+
+    /** Finds the fields that need quotes, in Java and in DuckDB. */
+    public String needsQuotes() {
+        return needsQuotes.pattern();
+    }
+
+    /** @param aboveNulls quotes the last name that can do without: a row of bare commas below is one of null texts */
+    public String header(boolean aboveNulls) {
+        return line(names, aboveNulls && bare.length > 0 ? bare[bare.length - 1] : NONE);
+    }
+
+    /** The field that is quoted in a row that would pass for the header. */
+    public int fieldSetApart() {
+        return bare.length > 0 ? bare[0] : 0;
+    }
+
+    /** Otherwise the two marks look alike, and like the header of a writer that quotes everything. */
+    boolean hasRoomForMarks() {
+        return bare.length > 1;
+    }
+
+    String line(List<? extends @Nullable String> fields) {
+        return line(fields, NONE);
+    }
+
+    String lineSetApart(List<? extends @Nullable String> fields) {
+        return line(fields, fieldSetApart());
+    }
+
+    private String line(List<? extends @Nullable String> fields, int quoted) {
+        StringJoiner line = new StringJoiner(",");
+        for (int i = 0; i < fields.size(); i++) {
+            String field = fields.get(i);
+            if (field == null) {
+                line.add("");
+            } else {
+                line.add(i == quoted || needsQuotes(field) ? '"' + field.replace("\"", "\"\"") + '"' : field);
+            }
+        }
+        return line.toString();
+    }
+
+    private boolean needsQuotes(@Nullable String field) {
+        return field != null && needsQuotes.matcher(field).find();
+    }
+}

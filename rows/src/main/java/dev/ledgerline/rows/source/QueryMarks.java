@@ -1,0 +1,72 @@
+package dev.ledgerline.rows.source;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the rows of one CSV file that would be skipped, were they not marked as in {@link CsvSpelling}. */
+final class QueryMarks {
+    private final CsvSpelling spelling;
+    private final RawLines raw;
+    private final int width;
+    private final boolean mayBeAllText;
+    private final boolean isPlain;
+    private boolean isAboveNulls;
+
+    /** Until the header or a row is spelled as {@code query} would not. */
+    private boolean mayBeQuerys;
+
+    QueryMarks(List<@Nullable String> names, long line, RawLines raw, boolean mayBeAllText) throws IOException {
+        this.raw = raw;
+        this.mayBeAllText = mayBeAllText;
+        spelling = new CsvSpelling(names);
+        width = names.size();
+        isPlain = raw.spells(line, names, spelling.header(false));
+        seeHeader(names, line);
+        mayBeQuerys = isPlain || isAboveNulls;
+    }
+
+    /** Whether the header's quotes, if any, do not come from a writer that quotes everything. */
+    boolean explainHeader() {
+        return isPlain || (isAboveNulls && spelling.hasRoomForMarks());
+    }
+
+    /** Each of several files that were joined has its own. */
+    void seeHeader(List<@Nullable String> row, long line) throws IOException {
+        isAboveNulls = mayBeAllText && raw.spells(line, row, spelling.header(true));
+    }
+
+    void seeData(List<@Nullable String> row, long line) throws IOException {
+        if (isAboveNulls && mayBeQuerys) {
+            mayBeQuerys = raw.spells(line, row, spelling.line(row)) || isSpelledApart(row, line);
+        }
+    }
+
+    /** Whether a row that looks empty is one of null texts. */
+    boolean isOfNulls(List<@Nullable String> row) {
+        if (!isAboveNulls || !mayBeQuerys || row.size() != width || row.stream().anyMatch(Objects::nonNull)) {
+            return false;
+        }
+        if (!spelling.hasRoomForMarks()) {
+            throw new BadValue("this row may be empty, or a row of nulls as 'query' prints it. Remove it, or give the"
+                    + " rows as JSON, as from 'query --format json'.");
+        }
+        return true;
+    }
+
+    /** Whether a row that holds only the columns' names is data. */
+    boolean isSetApart(List<@Nullable String> row, long line) throws IOException {
+        if (!mayBeQuerys || !isSpelledApart(row, line)) {
+            return false;
+        }
+        if (!spelling.hasRoomForMarks() && mayBeAllText) {
+            throw CsvHeader.mayBeValue();
+        }
+        return spelling.hasRoomForMarks() && !spelling.lineSetApart(row).equals(spelling.line(row));
+    }
+
+    private boolean isSpelledApart(List<@Nullable String> row, long line) throws IOException {
+        return width > 1 && raw.spells(line, row, spelling.lineSetApart(row));
+    }
+}
