@@ -1,6 +1,6 @@
 # Every Parquet `append` listed all files of a table with a renamed column
 
-Fixed for ordinary input. Caused by the fix for [append-of-own-file-misplaces-columns](append-of-own-file-misplaces-columns.md). Threatens B14.
+Fixed. Caused by the fix for [append-of-own-file-misplaces-columns](append-of-own-file-misplaces-columns.md). Threatens B14.
 
 **Found by** the independent test of that fix.
 
@@ -8,9 +8,8 @@ Fixed for ordinary input. Caused by the fix for [append-of-own-file-misplaces-co
 
 **Cause.** Any input with a renamed column's shown name and one physical name was taken for a possible copy of a live file, and sought among them all. An unrenamed column's name is both shown and physical.
 
-**Fix.** The table is listed only for input whose names are all physical, or which has Parquet field ids, as Delta's protocol requires under column mapping. Other input can be a copy only of an earlier file with a dropped column, and is looked up by its name in the top folder.
+**Fix.** A copy is sought in every folder only if the input's names are all physical, or the table has dropped a column. That plan is [pruned by the input's first row](copy-brings-back-a-dropped-column.md). Other input is looked up by its name in the top folder.
 
-**Test.** `inputWithTheShownNamesIsNotComparedWithEveryFile` and `aCopyDoesNotBringBackAColumnThatWasDroppedAndAddedAgain` in `OwnFilesTest`.
-`norIsInputWithFieldIds` is expected to fail.
+**Test.** `inputWithTheShownNamesIsNotComparedWithEveryFile`, `norIsInputWithFieldIds` and `aCopyDoesNotBringBackAColumnThatWasDroppedAndAddedAgain` in `OwnFilesTest`.
 
-**Cost.** One small plan for each such input. The listing remains for input with field ids, and where columns have swapped names. [One rare kind of copy](copy-brings-back-a-dropped-column.md) is no longer recognized.
+**Cost.** One plan for each such input, which is small where the files have statistics that tell them apart.

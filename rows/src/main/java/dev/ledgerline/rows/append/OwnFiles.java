@@ -72,17 +72,22 @@ final class OwnFiles {
                         + " table shows, move it out of that folder.");
             }
             String likeness = likeness(file, file.toFile().length());
-            // A name that is not physical can be the table's own only as a dropped column's. Delta gives field ids to
-            // what it writes under column mapping. Its earlier files lie in the top folder, or lack partition columns.
-            if (physical.containsAll(names) || Source.hasFieldIds(engine, file)) {
+            // A name that is not physical can be the table's own only as a dropped column's, or as an extra one's.
+            if (physical.containsAll(names) || hasDroppedColumn()) {
                 doubtful.put(likeness, file);
             } else {
                 requireNoCopy(Map.of(likeness, file), planOf(String.valueOf(file.getFileName())));
             }
         }
         if (!doubtful.isEmpty()) {
-            requireNoCopy(doubtful, PlanRequest.ALL.at(At.version(info.version())));
+            String where = Originals.of(engine, info.definition(), doubtful.values());
+            requireNoCopy(doubtful, PlanRequest.where(where).at(At.version(info.version())));
         }
+    }
+
+    /** Delta numbers fields from 1 and uses no number twice, so a column that was dropped and added again leaves a gap. */
+    private boolean hasDroppedColumn() {
+        return fields.stream().anyMatch(field -> field.mappingId() < 1 || field.mappingId() > fields.size());
     }
 
     private PlanRequest planOf(String path) {

@@ -124,15 +124,6 @@ public record Source(String select, List<Field> columns, Absences absences) {
                 : List.of();
     }
 
-    /** Whether a Parquet file numbers its columns. */
-    public static boolean hasFieldIds(Engine engine, Path parquet) {
-        return !ParquetLoader.open(engine, List.of(parquet))
-                .get(0)
-                .schema()
-                .fieldIds()
-                .isEmpty();
-    }
-
     /** The column that a user named, in any letter case. */
     public static Field column(TableDefinition table, String name) {
         return find(table, name)

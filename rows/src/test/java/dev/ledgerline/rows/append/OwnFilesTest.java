@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -102,7 +101,6 @@ class OwnFilesTest {
     }
 
     @Test
-    @KnownBug("parquet-append-listed-every-file")
     void norIsInputWithFieldIds() throws IOException {
         Path input = folder.resolve("b.parquet");
         try (Engine engine = Engine.open()) {
@@ -134,7 +132,6 @@ class OwnFilesTest {
     }
 
     @Test
-    @KnownBug("copy-brings-back-a-dropped-column")
     void norDoesACopyFromASubfolderWithoutFieldIds() throws IOException {
         cluster.client.create(
                 "u", TableDefinition.of(List.of(mapped("id", "id", 1), mapped("x", "col-3", 3)), List.of()));
@@ -144,6 +141,34 @@ class OwnFilesTest {
 
         assertThatThrownBy(() -> cluster.rows.append("u", List.of(copy), AppendOptions.DEFAULTS))
                 .hasMessageContaining("a copy of the table's file " + own);
+    }
+
+    @Test
+    void onlyFilesThatMayHoldTheInputsFirstRowAreComparedWithIt() throws IOException {
+        List<Field> columns = List.of(
+                mapped("id", "id", 1),
+                Field.of("it's", Primitive.STRING),
+                Field.of("day", Primitive.DATE),
+                Field.of("seen", Primitive.TIMESTAMP),
+                mapped("x", "col-9", 9));
+        cluster.client.create("u", TableDefinition.of(columns, List.of()));
+        String row = "SELECT 1 AS id, 'a''b' AS \"it's\", DATE '2026-12-01' AS day,"
+                + " TIMESTAMPTZ '2026-12-01 08:00:00.000001Z' AS seen, 2 AS x";
+        Path input = Files.move(Path.of(cluster.putParquet("u", "b.parquet", row)), folder.resolve("b.parquet"));
+        commitNamesake("other", input, "{\"minValues\":{\"id\":2}}");
+        commitNamesake("later", input, "{\"nullCount\":{\"x\":0}}");
+
+        assertThat(cluster.rows.append("u", List.of(input), AppendOptions.DEFAULTS).rows()).isOne();
+
+        String bounds = "{\"id\":1,\"it's\":\"a'b\",\"day\":\"2026-12-01\",\"seen\":\"2026-12-01T08:00:00.000Z\"}";
+        commitNamesake("same", input, "{\"minValues\":%1$s,\"maxValues\":%1$s}".formatted(bounds));
+        assertThatThrownBy(() -> cluster.rows.append("u", List.of(input), AppendOptions.DEFAULTS))
+                .hasMessageContaining("same/b.parquet");
+    }
+
+    private void commitNamesake(String subfolder, Path input, String stats) throws IOException {
+        DataFile entry = new DataFile(subfolder + "/b.parquet", Files.size(input), 0, Map.of(), stats, true, null);
+        cluster.client.table("u").commit(Actions.of(List.of(entry), List.of()));
     }
 
     private void append(Path... files) {
