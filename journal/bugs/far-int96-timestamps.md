@@ -13,7 +13,7 @@ Otherwise PyIceberg is refused it, and so is an export. The case's script was re
 that also takes a `PanicException` with the catalog's message for a refusal, since Polars wraps it so.
 
 **Test.** `MisleadingFilesTest.int96TimestampsBeyondNanosecondsAreRefused`,
-`test_int96_is_served_only_within_the_range_of_nanoseconds`.
+`test_int96_is_served_only_within_the_range_of_nanoseconds`. `aFarInt96TimestampCanBeExportedForSpark` is expected to fail.
 
 **Cost.** Columns without bounds are read. A table with far values cannot be exported even for Spark until those
 files are appended anew.

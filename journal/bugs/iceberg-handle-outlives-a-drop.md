@@ -22,5 +22,12 @@ table was loaded from an earlier release, until it is loaded again. The metadata
 new name.
 
 **Why the rest is open.** Cookies belong to the catalog object, so an older handle sends the same bytes as the one that was
-loaded last, and reads that one's version. A proxy that drops cookies or changes the path leaves the newest version. By its
-source, PyIceberg takes an unknown spec for none and reads on.
+loaded last, and reads that one's version. A proxy that drops cookies or changes the path leaves the newest version.
+
+PyIceberg 0.11 builds a plan's request from the catalog's session, the name that its caller gave, and the scan's own
+arguments. A load's `config` reaches only the table's file access, and its metadata is not sent. Equal requests get equal
+replies, so the catalog cannot serve the new handle and refuse the old one. Nor does the reply stop it: it takes an
+unknown spec for none, and reads on.
+
+**Weighed and rejected.** Refusing both handles would fail the ordinary drop, create, load and read in one program.
+A spec id for each version would make a Java client's older handle fail, also whenever two readers share a catalog.

@@ -16,5 +16,5 @@ its budget, and remembers the outcome. The export compares doubtful decimals wit
 **Test.** `test_int96_values_in_a_list_are_read_to_see_whether_they_can_be_served`,
 `MisleadingFilesTest.decimalsFromPolarsAreExportedIfTheirBoundsAreTrue`.
 
-**Cost.** Those columns are read once more. A page larger than the plans' share of memory is still refused, and so is an
-Iceberg filter on Polars' decimals. The bounds of single pages are not compared.
+**Cost.** Those columns are read once more. A page larger than the memory that plans may borrow is refused with `too_large`,
+which says to raise `--memory`. An Iceberg filter on Polars' decimals is still refused. The bounds of single pages are not compared.

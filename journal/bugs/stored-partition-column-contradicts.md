@@ -9,13 +9,15 @@ Fixed. Breaks E11, D8.
 **Cause.** PyIceberg prefers a column that a file holds, and so does Polars on an export where no folder names the value.
 Iceberg for Java can skip row groups by that column's bounds. The check read no row groups.
 
-**Fix.** The footer's bounds and null counts for partition columns are compared with the entry. A contradiction refuses
-any scan that uses the column, and closes an export to Polars. PyIceberg is also refused where there are no statistics.
+**Fix.** The footer's bounds and null counts for partition columns are compared with the entry. Where they cannot confirm
+it, the column's pages are read: for floating point, whose bounds leave NaN out, for cut bounds, and for missing statistics.
+A contradiction refuses any scan that uses the column, and closes an export to Polars. Pages that cannot be checked keep
+PyIceberg and Polars out, and Iceberg for Java too if a committed value is NaN, since it then takes the file's values.
 
 **Test.** `test_a_file_that_holds_another_partition_value_is_refused`,
-`test_a_stored_partition_column_without_statistics_is_refused`,
-`StockSparkTest.aFileThatHoldsAnotherPartitionValueIsRefusedWhereTheScanUsesIt`,
-`MisleadingFilesTest.polarsIsKeptFromAFileThatHoldsAnotherPartitionValue`.
+`test_a_stored_partition_column_without_statistics_is_refused`, `test_a_partition_column_that_bounds_cannot_confirm_is_read`,
+`StockSparkTest.aFileThatHoldsAnotherPartitionValueIsRefusedWhereTheScanUsesIt`, and in `MisleadingFilesTest`
+`polarsIsKeptFromAFileThatHoldsAnotherPartitionValue` and `aPartitionColumnWithoutStatisticsIsReadForPolars`.
 
-**Cost.** No further read. Bounds cannot show a stray NaN, or text that differs only after they were cut. A value that
-writers give no bounds for (NaN, infinity, over 256 bytes) passes without them. `verify --data` finds those.
+**Cost.** One more read for each row group of such a column, when its footer is checked. Booleans, the `DELTA` encodings,
+Brotli and Hadoop's LZ4 are not decoded, so those files are refused where their footer does not suffice.

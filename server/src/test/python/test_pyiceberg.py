@@ -237,11 +237,61 @@ class PyIcebergTest(unittest.TestCase):
                     self.assertEqual(len(table.load().scan(selected_fields=("id",)).to_arrow()), 2)
 
     def test_a_stored_partition_column_without_statistics_is_refused(self) -> None:
-        table = Fixture({"part": "long"}, ["part"])
-        pq.write_table(pa.table({"part": [2]}), table.folder / "bare.parquet", write_statistics=False)
-        table.commit(table.folder / "bare.parquet", None, {"part": 1})
+        for encoding, problem in (("PLAIN", "with another value"), ("DELTA_BINARY_PACKED", "without statistics")):
+            table = Fixture({"part": "long"}, ["part"])
+            file = table.folder / "bare.parquet"
+            rows = pa.table({"part": [2]})
+            pq.write_table(rows, file, write_statistics=False, use_dictionary=False, column_encoding=encoding)
+            table.commit(file, None, {"part": 1})
 
-        self.assertRaisesRegex(BadRequestError, "without statistics", table.load().scan().to_arrow)
+            self.assertRaisesRegex(BadRequestError, problem, table.load().scan().to_arrow)
+
+    def test_a_partition_column_that_bounds_cannot_confirm_is_read(self) -> None:
+        nan, long_text = float("nan"), "x" * 1000
+        layouts: list[dict[str, Any]] = [
+            {},
+            {"use_dictionary": False, "compression": "zstd"},
+            {"data_page_version": "2.0", "write_statistics": False},
+        ]
+        split = {"use_dictionary": False, "use_byte_stream_split": True}
+        cases: list[tuple[str, object, str | None, object]] = [
+            ("double", 1.5, "1.5", nan),
+            ("float", 1.5, "1.5", nan),
+            ("double", nan, "NaN", 1.5),
+            ("double", nan, "NaN", None),
+            ("double", None, None, nan),
+            ("double", float("inf"), "Infinity", nan),
+            ("string", long_text, long_text, long_text + "y"),
+        ]
+        for kind, value, text, stray in cases:
+            for layout, at in itertools.product(layouts + [split] * (kind != "string"), (None, 3, 69)):
+                with self.subTest(kind, value=str(value)[:9], stray=str(stray)[:9], layout=layout, at=at):
+                    table = Fixture({"part": kind}, ["part"])
+                    file = table.folder / "a.parquet"
+                    values = pa.array([stray if i == at else value for i in range(70)], PARTITIONS[kind][0])
+                    sizes = {"row_group_size": 40, "data_page_size": 1, "write_batch_size": 20}
+                    pq.write_table(pa.table({"part": values}), file, **sizes, **layout)
+                    table.commit(file, None, {"part": text})
+
+                    if at is None:
+                        self.assertEqual(str(table.load().scan().to_arrow()["part"].to_pylist()), str([value] * 70))
+                    else:
+                        self.assertRaisesRegex(BadRequestError, "with another value", table.load().scan().to_arrow)
+
+    def test_values_that_only_the_dictionary_holds_contradict_no_partition(self) -> None:
+        table = Fixture({"part": "string"}, ["part"])
+        values = pa.DictionaryArray.from_arrays(pa.array([3] * 5, pa.int32()), list("abcde"))
+        pq.write_table(pa.table({"part": values}), table.folder / "a.parquet", write_statistics=False)
+        table.commit(table.folder / "a.parquet", None, {"part": "d"})
+
+        self.assertEqual(table.load().scan().count(), 5)
+
+    @unittest.expectedFailure  # journal/bugs/pyiceberg-extra-column.md
+    def test_a_column_that_the_table_lacks_is_ignored(self) -> None:
+        table = Fixture({"id": "long"}, [])
+        table.add(pa.table({"id": [1], "extra": [2]}))
+
+        self.assertEqual(table.load().scan().to_arrow().to_pylist(), [{"id": 1}])
 
     def test_a_table_is_read_at_the_version_that_was_loaded(self) -> None:
         table = Fixture({"id": "long"}, [])

@@ -1,9 +1,11 @@
 package dev.ledgerline.delta;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -85,6 +87,34 @@ class MisleadingFilesTest {
 
         assertThat(Delta.rows(exported)).containsExactly("{\"day\":\"2026-12-01\",\"port\":\"a=b\"}");
         assertThat(Programs.withDeltaRs("read_ports.py", exported)).contains("refused");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a=b, false", "Oslo, true"})
+    void aPartitionColumnWithoutStatisticsIsReadForPolars(String port, boolean isRefused) throws Exception {
+        workspace.withLedger(ledger -> ledger.create(Workspace.TABLE, TABLE));
+        File written = workspace.tableFolder().resolve("flat").toFile();
+        Delta.spark()
+                .sql("SELECT DATE '2026-12-01' AS day, '" + port + "' AS port")
+                .write()
+                .option("parquet.column.statistics.enabled", false)
+                .parquet(written.toString());
+        add("flat/" + written.list((parent, name) -> name.endsWith(".parquet"))[0], Map.of("port", "a=b"), null);
+
+        Path exported = workspace.export(At.newest(), workspace.tableFolder());
+
+        assertThat(Programs.withDeltaRs("read_ports.py", exported).toString().contains("refused"))
+                .isEqualTo(isRefused);
+    }
+
+    @Test
+    @KnownBug("far-int96-timestamps")
+    void aFarInt96TimestampCanBeExportedForSpark() {
+        Field times = Field.of("times", new DataType.Array(DataType.Primitive.TIMESTAMP, true));
+        String columns = "array(TIMESTAMP '9999-12-31') AS times";
+        commit(TABLE.withColumns(List.of(times)), "port=a%3Db", columns, "CORRECTED", null);
+
+        assertThatCode(workspace::export).doesNotThrowAnyException();
     }
 
     @Test

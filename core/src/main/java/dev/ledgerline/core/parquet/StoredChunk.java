@@ -26,9 +26,6 @@ public record StoredChunk(StoredScalar leaf, int levels, ColumnMetaData metadata
     /** No writer cuts a bound shorter. */
     private static final int SHORTEST_CUT_BYTES = 16;
 
-    /** Beyond this, DuckDB may write none. */
-    private static final int LONGEST_SURE_BOUND_BYTES = 256;
-
     /** The column of the file that it lies in. */
     public String column() {
         return metadata.getPath_in_schema().get(0);
@@ -58,30 +55,30 @@ public record StoredChunk(StoredScalar leaf, int levels, ColumnMetaData metadata
         if (!values.isPresent(row)) {
             return !holdsOnlyNulls() && (nulls() >= 0 || bound(false) != null);
         }
+        OptionalInt low = compareMinimum(values, row);
+        OptionalInt high = compareMaximum(values, row);
         return nulls() > 0
-                || (compareMinimum(values, row).isPresent()
-                        && compareMaximum(values, row).isPresent()
-                        && !confirms(values, row));
+                || (low.isPresent()
+                        && high.isPresent()
+                        && !areBoundsAt(values, row)
+                        && !(high.getAsInt() >= 0 && areCutFrom(values, row)));
     }
 
-    /** Whether the statistics show that each value is this partition value. */
+    /** Whether the statistics show that each value is this partition value. Writers keep NaN out of their bounds. */
     public boolean confirms(Vector values, int row) {
         if (!values.isPresent(row) || metadata.getNum_values() == 0) {
             return holdsOnlyNulls();
         }
-        OptionalInt low = compareMinimum(values, row);
-        OptionalInt high = compareMaximum(values, row);
-        if (low.isEmpty() || high.isEmpty()) {
-            return nulls() <= 0 && isKeptOutOfBounds(values, row);
-        }
-        boolean isExact = low.getAsInt() == 0 && high.getAsInt() == 0;
-        return nulls() <= 0 && (isExact || (high.getAsInt() >= 0 && areCutFrom(values, row)));
+        return (nulls() == 0 || levels == 0) && !(values instanceof DoubleVector) && areBoundsAt(values, row);
     }
 
-    /** Writers give no bounds for such a value, and do for nearly any other. */
-    private static boolean isKeptOutOfBounds(Vector values, int row) {
-        return (values instanceof DoubleVector numbers && !Double.isFinite(numbers.get(row)))
-                || (values instanceof BytesVector texts && texts.length(row) > LONGEST_SURE_BOUND_BYTES);
+    /** Whether a value in Parquet's plain form, without its length, is a committed one. */
+    boolean isValue(byte @Nullable [] stored, Vector values, int row) {
+        return compare(stored, values, row).orElse(1) == 0;
+    }
+
+    private boolean areBoundsAt(Vector values, int row) {
+        return isValue(bound(false), values, row) && isValue(bound(true), values, row);
     }
 
     /** A cut maximum ends in a higher character, which takes up to four bytes. */

@@ -3,25 +3,30 @@ package dev.ledgerline.core.parquet;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.parquet.Hazard.Cause;
+import dev.ledgerline.core.run.DoubleVector;
 import dev.ledgerline.core.run.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
-/** Compares the partition columns that one file holds with its committed values, by the chunks of its footer. */
+/** Compares the partition columns that one file holds with its committed values: by its footer, or else by their pages. */
 public final class StoredPartitions implements Consumer<StoredChunk> {
     private final TableDefinition table;
     private final List<String> names;
     private final IntFunction<Vector> committed;
     private final int row;
+    private final Pages pages;
     private final BitSet contradicted = new BitSet();
     private final BitSet unconfirmed = new BitSet();
 
     /** @param committed the values of each partition column, with the file's at {@code row} */
-    public StoredPartitions(TableDefinition table, IntFunction<Vector> committed, int row) {
+    public StoredPartitions(TableDefinition table, IntFunction<Vector> committed, int row, Pages pages) {
+        this.pages = pages;
         this.table = table;
         this.committed = committed;
         this.row = row;
@@ -37,7 +42,12 @@ public final class StoredPartitions implements Consumer<StoredChunk> {
     public void accept(StoredChunk chunk) {
         int column = names.indexOf(chunk.column());
         if (column >= 0 && !chunk.confirms(committed.apply(column), row)) {
-            (chunk.contradicts(committed.apply(column), row) ? contradicted : unconfirmed).set(column);
+            Optional<Boolean> agrees = contradicted.get(column) || chunk.contradicts(committed.apply(column), row)
+                    ? Optional.of(false)
+                    : ConstantChunk.holdsOnly(pages, chunk, committed.apply(column), row);
+            if (!agrees.orElse(false)) {
+                (agrees.isPresent() ? contradicted : unconfirmed).set(column);
+            }
         }
     }
 
@@ -62,10 +72,18 @@ public final class StoredPartitions implements Consumer<StoredChunk> {
                 all.add(new Hazard(
                         position,
                         true,
-                        Cause.UNKNOWN_PARTITION,
-                        holds + "without statistics that confirm the committed value"));
+                        hasNaN() ? Cause.OTHER_PARTITION : Cause.UNKNOWN_PARTITION,
+                        holds + "without statistics that confirm the committed value, in pages that cannot be checked"));
             }
         }
         return all;
+    }
+
+    /** Iceberg for Java cannot be told a NaN, and then takes all partition values from the file. */
+    private boolean hasNaN() {
+        return IntStream.range(0, names.size())
+                .mapToObj(committed)
+                .anyMatch(values ->
+                        values instanceof DoubleVector numbers && numbers.isPresent(row) && Double.isNaN(numbers.get(row)));
     }
 }

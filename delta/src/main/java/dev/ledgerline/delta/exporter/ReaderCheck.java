@@ -13,6 +13,7 @@ import dev.ledgerline.core.parquet.Hazard;
 import dev.ledgerline.core.parquet.Hazards;
 import dev.ledgerline.core.parquet.HiveFolders;
 import dev.ledgerline.core.parquet.Int96Pages;
+import dev.ledgerline.core.parquet.Pages;
 import dev.ledgerline.core.parquet.StoredChunk;
 import dev.ledgerline.core.parquet.StoredFooter;
 import dev.ledgerline.core.parquet.StoredPartitions;
@@ -102,7 +103,8 @@ final class ReaderCheck {
         Contradictions.removeFrom(files);
         for (int row = 0; row < files.rows(); row++) {
             FooterBounds bounds = new FooterBounds(answered, files, row);
-            StoredPartitions stored = new StoredPartitions(table, i -> partitionValues(files, i), row);
+            Pages pages = new Pages(int96.memory(), int96.use(), folderOf(files, row), files.paths().text(row));
+            StoredPartitions stored = new StoredPartitions(table, i -> partitionValues(files, i), row, pages);
             StoredFooter footer = footerOf(files, row, comparedColumns, bounds.andThen(stored));
             List<Hazard> found =
                     footer == null ? List.of() : stored.addedTo(hazards.standing(hazards.of(footer), files, row));
@@ -186,7 +188,7 @@ final class ReaderCheck {
             Vector values = partitionValues(files, i);
             boolean wrong = stated.containsKey(column.name())
                     ? !isSame(codecs.get(i), stated.get(column.name()), values, row)
-                    : holdsAnother(column, found)
+                    : mayHoldAnother(column, found)
                             || (values.isPresent(row) && isReadWithout(column, footer, files, row));
             if (wrong) {
                 return true;
@@ -195,9 +197,9 @@ final class ReaderCheck {
         return false;
     }
 
-    private boolean holdsAnother(Field column, List<Hazard> found) {
+    private boolean mayHoldAnother(Field column, List<Hazard> found) {
         return found.stream()
-                .anyMatch(hazard -> hazard.cause() == Hazard.Cause.OTHER_PARTITION
+                .anyMatch(hazard -> (hazard.cause() == Hazard.Cause.OTHER_PARTITION || hazard.cause() == Hazard.Cause.UNKNOWN_PARTITION)
                         && table.schema().get(hazard.column()).equals(column));
     }
 

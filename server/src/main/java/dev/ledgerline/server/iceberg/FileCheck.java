@@ -9,6 +9,7 @@ import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.parquet.Hazard;
 import dev.ledgerline.core.parquet.Hazards;
 import dev.ledgerline.core.parquet.Int96Pages;
+import dev.ledgerline.core.parquet.Pages;
 import dev.ledgerline.core.parquet.StoredFooter;
 import dev.ledgerline.core.parquet.StoredPartitions;
 import dev.ledgerline.core.plan.Selection;
@@ -275,7 +276,8 @@ final class FileCheck {
             ColumnLookup.Gaps gaps = null;
             for (int i = first; i < batch.size(); i += READERS) {
                 Planned file = batch.get(i);
-                StoredPartitions stored = new StoredPartitions(definition, batchPartitions::get, i);
+                Pages pages = new Pages(resources.memory(), Use.PLAN, file.folder, file.path);
+                StoredPartitions stored = new StoredPartitions(definition, batchPartitions::get, i, pages);
                 StoredFooter footer = StoredFooter.of(
                         file.folder, file.path, file.size, StoredFooter.SMALL_SCHEMA_BYTES, stored.columns(), stored);
                 if (footer == null) {

@@ -1,0 +1,147 @@
+package dev.ledgerline.core.parquet;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.parquet.Pages.Page;
+import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.store.CorruptException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.apache.parquet.format.Type;
+
+/**
+ * Reads whether a chunk holds one committed value in every row. Parquet's own decoders allocate whatever a damaged page
+ * asks for, which a coordinator cannot allow.
+ */
+final class ConstantChunk {
+    private final StoredChunk chunk;
+    private final Vector committed;
+    private final int row;
+
+    /** The entries of the dictionary that are that value. It may hold others that no row uses. */
+    private final BitSet entries = new BitSet();
+
+    private long rows;
+
+    private ConstantChunk(StoredChunk chunk, Vector committed, int row) {
+        this.chunk = chunk;
+        this.committed = committed;
+        this.row = row;
+    }
+
+    /** Empty if its pages are damaged, too large, or in an encoding or a compression that is not read here. */
+    static Optional<Boolean> holdsOnly(Pages pages, StoredChunk chunk, Vector committed, int row) {
+        ConstantChunk reader = new ConstantChunk(chunk, committed, row);
+        try {
+            if (!pages.allMatch(chunk, Set.of(), reader::matches)) {
+                return Optional.of(false);
+            }
+            return reader.rows == chunk.metadata().getNum_values() ? Optional.of(true) : Optional.empty();
+        } catch (LedgerlineException e) {
+            if (e instanceof CorruptException || e.code() == ErrorCode.TOO_LARGE) {
+                return Optional.empty();
+            }
+            throw e;
+        } catch (IOException | RuntimeException unread) {
+            return Optional.empty();
+        }
+    }
+
+    private boolean matches(Page page) {
+        ByteBuffer values = page.values();
+        boolean isPresent = committed.isPresent(row);
+        if (page.isDictionary()) {
+            for (int i = 0; isPresent && i < page.count(); i++) {
+                entries.set(i, nextIsCommitted(values));
+            }
+            return true;
+        }
+        rows += page.count();
+        boolean nullsAgree = chunk.levels() == 0
+                ? isPresent
+                : allOfRuns(page.definitions(), 1, page.count(), level -> (level > 0) == isPresent);
+        if (!nullsAgree || !isPresent || page.count() == 0) {
+            return nullsAgree;
+        }
+        return switch (page.encoding()) {
+            case PLAIN_DICTIONARY, RLE_DICTIONARY -> allOfRuns(values, values.get(), page.count(), entries::get);
+            case PLAIN -> all(page.count(), i -> nextIsCommitted(values));
+            case BYTE_STREAM_SPLIT ->
+                all(page.count(), i -> {
+                    byte[] value = new byte[values.remaining() / page.count()];
+                    for (int stream = 0; stream < value.length; stream++) {
+                        value[stream] = values.get(values.position() + stream * page.count() + i);
+                    }
+                    return chunk.isValue(value, committed, row);
+                });
+            default -> throw new UnsupportedOperationException(page.encoding().name());
+        };
+    }
+
+    private boolean nextIsCommitted(ByteBuffer plain) {
+        Type type = chunk.metadata().getType();
+        ByteBuffer next = Pages.take(
+                plain,
+                switch (type) {
+                    case INT32, FLOAT -> Integer.BYTES;
+                    case INT64, DOUBLE -> Long.BYTES;
+                    case INT96 -> Int96Pages.VALUE_BYTES;
+                    case BYTE_ARRAY -> plain.getInt();
+                    case FIXED_LEN_BYTE_ARRAY -> chunk.leaf().element().getType_length();
+                    default -> throw new UnsupportedOperationException(type.name());
+                });
+        byte[] value = new byte[next.remaining()];
+        next.get(value);
+        return chunk.isValue(value, committed, row);
+    }
+
+    private static boolean all(int count, IntPredicate test) {
+        for (int i = 0; i < count; i++) {
+            if (!test.test(i)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Tests the numbers of Parquet's mix of repeated and bit-packed runs. */
+    private static boolean allOfRuns(ByteBuffer runs, int width, int count, IntPredicate test) {
+        for (long left = count; left > 0; ) {
+            long header = varint(runs);
+            boolean isPacked = (header & 1) == 1;
+            int groups = Math.toIntExact(header >>> 1);
+            int length = (int) Math.min(left, isPacked ? (long) groups * Byte.SIZE : groups);
+            ByteBuffer run = Pages.take(
+                    runs, isPacked ? Math.min(runs.remaining(), groups * width) : (width + Byte.SIZE - 1) / Byte.SIZE);
+            if (!all(isPacked && width > 0 ? length : Math.min(length, 1), i -> test.test(unpack(run, i, width)))) {
+                return false;
+            }
+            left -= length;
+        }
+        return true;
+    }
+
+    private static long varint(ByteBuffer bytes) {
+        long number = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = bytes.get();
+            number |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return number;
+            }
+        }
+    }
+
+    private static int unpack(ByteBuffer packed, int index, int width) {
+        int number = 0;
+        for (int bit = 0; bit < width; bit++) {
+            long at = (long) index * width + bit;
+            number |= ((packed.get((int) (at / Byte.SIZE)) >> (int) (at % Byte.SIZE)) & 1) << bit;
+        }
+        return number;
+    }
+}

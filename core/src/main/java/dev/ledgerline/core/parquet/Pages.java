@@ -1,0 +1,119 @@
+package dev.ledgerline.core.parquet;
+
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.memory.Reservation;
+import dev.ledgerline.core.store.Store;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
+
+/** Reads the pages of a data file's chunks, and holds one at a time, within a budget. Thread-safe. */
+public record Pages(MemoryBudget memory, Use use, Store store, String name) {
+    static final Set<Encoding> OF_DICTIONARY = Set.of(Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY);
+
+    /**
+     * A page after decompression.
+     *
+     * @param count of its values, with the nulls
+     * @param definitions their definition levels, if the column has any
+     */
+    record Page(boolean isDictionary, Encoding encoding, int count, ByteBuffer definitions, ByteBuffer values) {}
+
+    /**
+     * Whether each page passes the test, unless it has an encoding to skip. Damage may throw any exception.
+     *
+     * @throws dev.ledgerline.api.LedgerlineException {@code too_large} for a page that the budget cannot hold
+     */
+    @SuppressWarnings("try")
+    boolean allMatch(StoredChunk chunk, Set<Encoding> skipped, Predicate<Page> test) throws IOException {
+        ColumnMetaData column = chunk.metadata();
+        long start = column.getDictionary_page_offset() > 0
+                ? Math.min(column.getDictionary_page_offset(), column.getData_page_offset())
+                : column.getData_page_offset();
+        try (InputStream in =
+                new FooterStream(store, name, start, Math.toIntExact(column.getTotal_compressed_size()))) {
+            while (column.getNum_values() > 0 && in.available() > 0) {
+                PageHeader header = Util.readPageHeader(in);
+                if (skipped.contains(encodingOf(header))) {
+                    in.skipNBytes(header.compressed_page_size);
+                    continue;
+                }
+                if (header.compressed_page_size > in.available() || header.uncompressed_page_size < 0) {
+                    throw new EOFException("A page is longer than its column.");
+                }
+                long bytes = (long) header.compressed_page_size + header.uncompressed_page_size;
+                try (Reservation page = memory.reserve(use, "reading a page of " + name, bytes)) {
+                    byte[] body = new byte[header.compressed_page_size];
+                    in.readNBytes(body, 0, body.length);
+                    if (!test.test(expand(header, body, chunk))) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        }
+    }
+
+    private static Encoding encodingOf(PageHeader header) {
+        if (header.isSetDictionary_page_header()) {
+            return Encoding.PLAIN;
+        }
+        return header.isSetData_page_header() ? header.data_page_header.encoding : header.data_page_header_v2.encoding;
+    }
+
+    private static Page expand(PageHeader header, byte[] body, StoredChunk chunk) throws IOException {
+        CompressionCodec codec = chunk.metadata().getCodec();
+        if (header.isSetData_page_header_v2()) {
+            DataPageHeaderV2 page = header.data_page_header_v2;
+            int offset = page.repetition_levels_byte_length + page.definition_levels_byte_length;
+            return new Page(
+                    false,
+                    page.encoding,
+                    page.num_values,
+                    ByteBuffer.wrap(body, page.repetition_levels_byte_length, page.definition_levels_byte_length),
+                    expand(
+                            page.is_compressed && body.length > offset ? codec : CompressionCodec.UNCOMPRESSED,
+                            header,
+                            body,
+                            offset));
+        }
+        ByteBuffer values = expand(codec, header, body, 0);
+        ByteBuffer levels = ByteBuffer.allocate(0);
+        if (header.isSetDictionary_page_header()) {
+            return new Page(true, Encoding.PLAIN, header.dictionary_page_header.num_values, levels, values);
+        }
+        DataPageHeader page = header.data_page_header;
+        for (int level = 0; level < chunk.levels(); level++) {
+            if ((level == 0 ? page.definition_level_encoding : page.repetition_level_encoding) != Encoding.RLE) {
+                throw new IOException("Its levels do not state their length.");
+            }
+            levels = take(values, values.getInt());
+        }
+        return new Page(false, page.encoding, page.num_values, levels, values);
+    }
+
+    private static ByteBuffer expand(CompressionCodec codec, PageHeader header, byte[] body, int offset)
+            throws IOException {
+        return ByteBuffer.wrap(PageCodecs.expand(codec, body, offset, header.uncompressed_page_size - offset))
+                .order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** The next bytes, without a copy. */
+    static ByteBuffer take(ByteBuffer bytes, int length) {
+        ByteBuffer taken = bytes.slice(bytes.position(), length);
+        bytes.position(bytes.position() + length);
+        return taken;
+    }
+}
