@@ -17,4 +17,6 @@ its budget, and remembers the outcome. The export compares doubtful decimals wit
 `MisleadingFilesTest.decimalsFromPolarsAreExportedIfTheirBoundsAreTrue`.
 
 **Cost.** Those columns are read once more. A page larger than the memory that plans may borrow is refused with `too_large`,
-which says to raise `--memory`. An Iceberg filter on Polars' decimals is still refused. The bounds of single pages are not compared.
+which says to raise `--memory`. At 256 MiB that is 13.8 MiB for the page before and after decompression, where writers
+aim at 1 MiB. Snappy's library expands only whole pages. `anInt96PageLargerThanTheMemoryCanBeChecked` is expected to fail.
+An Iceberg filter on Polars' decimals is still refused. The bounds of single pages are not compared.

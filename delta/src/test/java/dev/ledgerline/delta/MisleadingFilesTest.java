@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.parquet.Int96Pages;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.table.Table;
 import java.io.File;
 import java.io.IOException;
@@ -105,6 +109,25 @@ class MisleadingFilesTest {
 
         assertThat(Programs.withDeltaRs("read_ports.py", exported).toString().contains("refused"))
                 .isEqualTo(isRefused);
+    }
+
+    @Test
+    @KnownBug("pyiceberg-unbounded-int96")
+    void anInt96PageLargerThanTheMemoryCanBeChecked() {
+        File written = workspace.tableFolder().resolve("wide").toFile();
+        Delta.spark()
+                .sql("SELECT timestamp_seconds(id) AS seen FROM range(0, 200000, 1, 1)")
+                .write()
+                .option("parquet.enable.dictionary", false)
+                .option("parquet.page.size", 1 << 24)
+                .option("parquet.page.row.count.limit", 1 << 24)
+                .parquet(written.toString());
+        File file = written.listFiles((parent, name) -> name.endsWith(".parquet"))[0];
+        Int96Pages pages = new Int96Pages(new MemoryBudget(4 << 20, Platform.system()), MemoryBudget.Use.PLAN);
+
+        assertThatCode(() ->
+                        pages.fitNanoseconds(Stores.open(written.toString()), file.getName(), file.length(), "seen"))
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -69,11 +69,13 @@ public final class StoredPartitions implements Consumer<StoredChunk> {
                 all.add(new Hazard(
                         position, true, Cause.OTHER_PARTITION, holds + "with another value than was committed"));
             } else if (unconfirmed.get(i)) {
-                all.add(new Hazard(
-                        position,
-                        true,
-                        hasNaN() ? Cause.OTHER_PARTITION : Cause.UNKNOWN_PARTITION,
-                        holds + "without statistics that confirm the committed value, in pages that cannot be checked"));
+                all.add(
+                        new Hazard(
+                                position,
+                                true,
+                                hasNaN() ? Cause.OTHER_PARTITION : Cause.UNKNOWN_PARTITION,
+                                holds
+                                        + "without statistics that confirm the committed value, in pages that cannot be checked"));
             }
         }
         return all;
@@ -83,7 +85,8 @@ public final class StoredPartitions implements Consumer<StoredChunk> {
     private boolean hasNaN() {
         return IntStream.range(0, names.size())
                 .mapToObj(committed)
-                .anyMatch(values ->
-                        values instanceof DoubleVector numbers && numbers.isPresent(row) && Double.isNaN(numbers.get(row)));
+                .anyMatch(values -> values instanceof DoubleVector numbers
+                        && numbers.isPresent(row)
+                        && Double.isNaN(numbers.get(row)));
     }
 }

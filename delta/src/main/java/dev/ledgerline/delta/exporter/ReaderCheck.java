@@ -103,7 +103,11 @@ final class ReaderCheck {
         Contradictions.removeFrom(files);
         for (int row = 0; row < files.rows(); row++) {
             FooterBounds bounds = new FooterBounds(answered, files, row);
-            Pages pages = new Pages(int96.memory(), int96.use(), folderOf(files, row), files.paths().text(row));
+            Pages pages = new Pages(
+                    int96.memory(),
+                    int96.use(),
+                    folderOf(files, row),
+                    files.paths().text(row));
             StoredPartitions stored = new StoredPartitions(table, i -> partitionValues(files, i), row, pages);
             StoredFooter footer = footerOf(files, row, comparedColumns, bounds.andThen(stored));
             List<Hazard> found =
@@ -199,7 +203,8 @@ final class ReaderCheck {
 
     private boolean mayHoldAnother(Field column, List<Hazard> found) {
         return found.stream()
-                .anyMatch(hazard -> (hazard.cause() == Hazard.Cause.OTHER_PARTITION || hazard.cause() == Hazard.Cause.UNKNOWN_PARTITION)
+                .anyMatch(hazard -> (hazard.cause() == Hazard.Cause.OTHER_PARTITION
+                                || hazard.cause() == Hazard.Cause.UNKNOWN_PARTITION)
                         && table.schema().get(hazard.column()).equals(column));
     }
 

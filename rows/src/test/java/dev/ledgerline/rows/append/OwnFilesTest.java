@@ -158,7 +158,10 @@ class OwnFilesTest {
         commitNamesake("other", input, "{\"minValues\":{\"id\":2}}");
         commitNamesake("later", input, "{\"nullCount\":{\"x\":0}}");
 
-        assertThat(cluster.rows.append("u", List.of(input), AppendOptions.DEFAULTS).rows()).isOne();
+        assertThat(cluster.rows
+                        .append("u", List.of(input), AppendOptions.DEFAULTS)
+                        .rows())
+                .isOne();
 
         String bounds = "{\"id\":1,\"it's\":\"a'b\",\"day\":\"2026-12-01\",\"seen\":\"2026-12-01T08:00:00.000Z\"}";
         commitNamesake("same", input, "{\"minValues\":%1$s,\"maxValues\":%1$s}".formatted(bounds));
