@@ -37,7 +37,7 @@ public final class CsvSpelling {
         return needsQuotes.pattern();
     }
 
-    /** @param aboveNulls quotes the last name that can do without: a row of bare commas below is one of null texts */
+    /** Above nulls, it quotes the last name that can do without: a row of bare commas is then one of null texts. */
     public String header(boolean aboveNulls) {
         return line(names, aboveNulls && bare.length > 0 ? bare[bare.length - 1] : NONE);
     }
