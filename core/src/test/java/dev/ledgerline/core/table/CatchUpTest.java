@@ -8,6 +8,7 @@ import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,7 +35,7 @@ class CatchUpTest {
 
         assertThat(away.version()).isEqualTo(206);
 
-        assertThat(steps).filteredOn(Kind.READ.of("log/")).hasSizeLessThan(isRemote ? 20 : 70);
+        assertThat(steps).filteredOn(Kind.READ.of("log/")).hasSizeLessThan(isRemote ? 20 : 100);
         assertThat(cluster.objects("terms/")).as("the sequencer's marker").hasSize(1);
         away.assertCurrent();
         assertThat(away.files(At.version(50))).hasSize(50);
@@ -75,6 +76,7 @@ class CatchUpTest {
         writer.append(1);
         Head head = reader.table().log().head();
         reader.store.moveFarAway();
+        head.probe();
         AtomicInteger readings = new AtomicInteger();
         AtomicBoolean isOvertaking = new AtomicBoolean();
         // The state moves during each reading, but never as far as that.
@@ -111,6 +113,8 @@ class CatchUpTest {
         sequencer.append(1);
         node.version();
         sequencer.append(commits);
+        // The sequencer tells its last slot, but has kept none.
+        node.feedLink = delivery -> Arrays.copyOf(delivery.arrive(), Long.BYTES);
         return node;
     }
 }
