@@ -9,11 +9,12 @@ overloaded. Single waits reached 19 s.
 
 **Cause** Five causes were removed: the [backlog](backlog-after-takeover.md) after a takeover, [vacuum's dates](vacuum-dates-starved-the-log.md),
 [needless fetches](returning-coordinator-read-too-much.md), [needless terms](healthy-sequencer-deposed.md) and the end of a
-[full checkpoint](full-checkpoint-held-up-commits.md). So were two more, which sampled stacks showed at the fault where seed 91002 had failed:
+[full checkpoint](full-checkpoint-held-up-commits.md). So was a sixth, which sampled stacks showed at the fault where seed 91002 had failed.
 
-- A coordinator that had been away fetched every slot that it had missed, and a takeover did so beside a probe. One such reading took 9.4 s, and left the
-  next one 350 slots behind. A reading that is 32 slots or more behind now goes on from the newest root. A feed leaves such a gap to a probe.
-- That takeover's fetches counted as the log's, and [kept the probes of all tables from a connection](slow-store-starves-plans.md) for 4 s.
+A coordinator that was behind fetched every slot that it had missed, and a takeover did so beside a probe. Both took over 9 s, of which 5 s were an isolation, and
+their calls held the connections that the probes of other tables waited for. The next reading was then 350 slots behind, and the one after it fetched
+those again. Now a reading that is 32 slots or more behind goes on from the newest root, a feed leaves such a gap to a probe, and
+[probes are sure of a share of the connections](slow-store-starves-plans.md). The 20 s of the earlier run did not recur in full, so they may have had more causes.
 
 These remain:
 
@@ -22,6 +23,7 @@ These remain:
 - In a heap dump, 65 of the 84 MiB were live. Of those, 10 were buffers that libraries keep for each thread, and 5 the SQL
   parser's tables. Full collections of 0.2 to 0.9 s took 15 to 40% of the time.
 - `verify` fetches every retained slot twice. The check's client repeats it at each coordinator, and it made about half of all calls.
+- After all coordinators have been killed at once, the first commits wait for three processes that have compiled nothing yet.
 
 **Fix** None for these. `verify` now counts as upkeep, which leaves connections to requests but saves no processor time.
 
@@ -43,9 +45,25 @@ Six more runs of 70107 carried a stack sampler. One was stopped early, and the o
 on memory. The long waits of the last three runs were not traced. In one, the backlog of two returning followers seems to have
 stalled the sequencer, and in another a slot's write took 3.2 s.
 
+**Runs around the sixth fix** These had a load average of 30 to 90.
+
+| Code | Seed | Waits over 3 s | Longest |
+| --- | --- | --- | --- |
+| before, with a stack sampler | 91002 | 12 of 2,802 | 6.4 s |
+| after | 91002 | 1 of 5,142 | 3.4 s |
+| after | 70107 | 1 of 5,084 | 3.2 s |
+| after | 91077 | none of 5,436 | 2.4 s |
+
+Both long waits after the fix followed the kill of all coordinators. Those three runs broke no other promise, and logged no "catching up".
+During the first, the machine's clock stepped forward twice, by about 10 and 7 s. The check keeps monotonic time, so it also reported a version that expired late and 23
+files that went early, which those steps would explain. One vacuum in it ended with `conflict`, which the check counts as a defect.
+
+A frozen sequencer of 100 tables on MinIO, each written once a second, was replaced in 2.7 s in two runs of two. Earlier runs on an overloaded machine had taken 5.5
+and 11.4 s. A thread dump showed the successor writing fences, of which each table needs eight.
+
 **Runs on a quiet machine** [The manual](../../docs/checking.md#results) has three, of which seed 91002 failed. There a coordinator had been
 isolated for 5 s. For about 20 s its watch and its feed then failed with "catching up with the log for 10 s", while the others were killed and
-made mute in turn. That was before the last two fixes.
+made mute in turn. That was before the sixth fix.
 
 The first run of seed 91077 ended in an error of the check: a worker was gone after its pause, without a message, as in known bug 19. Its record,
 judged afterwards, breaks no promise, and its longest wait is 2.0 s; memory was not recorded. The shell that had started the check ended at about
