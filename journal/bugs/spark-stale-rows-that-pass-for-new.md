@@ -25,6 +25,9 @@ of the user's, so no reading of the files tells which value matters.
 In 6 the RDD's lineage and Spark's events do not say which broadcast it uses, so a catalog cannot tell. A session extension could, by adding a
 step of its own to the plan of every query that may become an RDD. That was not tried: it changes the plans of ordinary reads.
 
+Two more statements take collected rows at their word: a `DELETE` or `UPDATE` with `NOT IN` over them reaches rows that were appended since, and a
+`MERGE` that only inserts brings back a row that another has deleted. Their twins have a list from elsewhere, in an application that has once read the table.
+
 **The promises.** E4 keeps appends if the replacement's query reads the table. In 1 to 3 it reads files or a list, and E4 then has it replace all
 rows. E3 binds a statement that read its target. In 4 to 6 an earlier action did the reading, and the statement appends its result. One form
 is within E3's words: 4 or 5 with an RDD whose tasks scan the table during the append. E3 would allow a conflict there, but it also

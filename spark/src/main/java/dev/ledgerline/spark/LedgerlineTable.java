@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
@@ -39,6 +40,7 @@ final class LedgerlineTable
 
     private final TableRef ref;
     private final Layout layout;
+    private final Layout layoutInPlans;
     private final TableDefinition definition;
     private volatile Purpose purpose;
     private volatile boolean isWritten;
@@ -47,12 +49,36 @@ final class LedgerlineTable
         this.ref =
                 new TableRef(cluster, name, info.id(), info.location(), info.version(), purpose == Purpose.TIME_TRAVEL);
         this.layout = new Layout(Schemas.toSpark(info.schema()), info.partitionBy());
+        this.layoutInPlans = layout;
         this.definition = info.definition();
         this.purpose = purpose;
     }
 
+    private LedgerlineTable(LedgerlineTable loaded, TableInfo other) {
+        this.ref = loaded.ref.at(other.version());
+        this.layout = loaded.layout;
+        this.layoutInPlans = new Layout(Schemas.toSpark(other.schema()), other.partitionBy());
+        this.definition = loaded.definition;
+        this.purpose = loaded.purpose;
+    }
+
+    /** The same columns over the files of another version. */
+    LedgerlineTable withFilesOf(long version) {
+        return new LedgerlineTable(this, ref.client().describe(At.version(version)));
+    }
+
+    /** The columns that a plan at its version may test. */
+    Layout layoutInPlans() {
+        return layoutInPlans;
+    }
+
     TableRef ref() {
         return ref;
+    }
+
+    /** Whether a statement has loaded it to write to it. */
+    boolean isTarget() {
+        return purpose == Purpose.WRITE;
     }
 
     void markWritten() {
@@ -88,7 +114,7 @@ final class LedgerlineTable
      */
     @Override
     public @Nullable String version() {
-        return purpose == Purpose.WRITE ? null : Long.toString(ref.version());
+        return isTarget() ? null : Long.toString(ref.version());
     }
 
     /** Spark loads a table anew for each query, and uses a cached frame only if the tables are equal. */
@@ -140,9 +166,16 @@ final class LedgerlineTable
         return FileColumns.of(layout).all();
     }
 
+    /**
+     * A MERGE that only inserts scans its target, which Spark does not load anew as it does the source. Rows that only a
+     * newer source has of this table would be inserted again.
+     */
     @Override
     public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
-        return new PlanBuilder(this, options, null);
+        long newest = isTarget() && RunningStatement.find().isPresent()
+                ? RunningStatement.scanned(ref).map(Read::newest).orElse(ref.version())
+                : ref.version();
+        return new PlanBuilder(newest > ref.version() ? withFilesOf(newest) : this, options, null);
     }
 
     @Override
@@ -155,10 +188,15 @@ final class LedgerlineTable
      * append, which shows only in that it scans its own target.
      */
     private Effect appending() {
-        return RunningStatement.read(ref)
-                .map(Read::oldest)
-                .map(RunningStatement.scans(ref) ? Effect::appendAfterReading : Effect::appendOfKeptRows)
-                .orElseGet(Effect::append);
+        Read read = RunningStatement.versionsRead(ref).orElse(null);
+        if (read == null) {
+            return Effect.append();
+        }
+        // Kept rows may be the only copy of those that their application has removed, so only the scan can stop them.
+        boolean mayPutBack = Provenance.memory(ref).lastOwnRemoval() > read.oldest();
+        return RunningStatement.scanned(ref)
+                .map(scan -> Effect.appendAfterReading((mayPutBack ? scan : read).oldest()))
+                .orElseGet(() -> Effect.appendOfKeptRows(read.oldest()));
     }
 
     @Override

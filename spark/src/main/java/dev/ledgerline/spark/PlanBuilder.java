@@ -35,7 +35,7 @@ final class PlanBuilder implements SupportsPushDownCatalystFilters, SupportsPush
     PlanBuilder(LedgerlineTable table, CaseInsensitiveStringMap options, @Nullable Rewrite rewrite) {
         this.table = table;
         this.options = options;
-        this.conditions = new Conditions(table.layout());
+        this.conditions = new Conditions(table.layoutInPlans());
         this.rewrite = rewrite;
         this.columns = table.layout().schema();
     }

@@ -113,7 +113,7 @@ final class Provenance extends SparkListener {
     }
 
     private TableMemory memoryOf(TableRef table) {
-        return memories.computeIfAbsent(table.id(), unused -> new TableMemory());
+        return memories.computeIfAbsent(table.identity(), unused -> new TableMemory());
     }
 
     private static synchronized Provenance of(SparkContext spark) {

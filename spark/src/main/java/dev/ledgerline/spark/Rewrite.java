@@ -17,6 +17,7 @@ import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.read.SupportsRuntimeV2Filtering;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.RowLevelOperation;
+import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.sources.Filter;
@@ -29,7 +30,7 @@ final class Rewrite implements RowLevelOperation {
     private static final Set<String> SPARKS_COLUMNS =
             Set.of("__row_operation", "__row_id", "__row_from_source", "__row_from_target");
 
-    private final LedgerlineTable table;
+    private volatile LedgerlineTable table;
     private final Command command;
     private final NamedReference[] groupColumn;
     private volatile @Nullable PlanScan scan;
@@ -75,9 +76,15 @@ final class Rewrite implements RowLevelOperation {
     private void fixSources(QueryExecution statement) {
         for (ReplaceData write : Trees.nodes(statement.normalized(), ReplaceData.class)) {
             if (equals(write.operation())) {
+                long version = TargetVersion.choose(table.ref(), write);
                 FixedSources fixed = new FixedSources(statement.sparkSession(), this);
                 LogicalPlan plan = fixed.fix(statement.withCachedData().clone());
-                fixedPlan.set(fixed.keepsRows() ? plan : null);
+                boolean moves = version != table.ref().version();
+                if (moves) {
+                    table = table.withFilesOf(version);
+                    plan = TargetVersion.retarget(plan, new RowLevelOperationTable(table, this));
+                }
+                fixedPlan.set(moves || fixed.keepsRows() ? plan : null);
                 narrows = fixed.copiesAgree() && !write.groupFilterCondition().exists(this::testsPaddedColumn);
                 sources = fixed;
             }

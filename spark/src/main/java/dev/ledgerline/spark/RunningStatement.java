@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.DropTable;
@@ -24,12 +25,19 @@ final class RunningStatement {
                 .map(id -> SQLExecution.getQueryExecution(Long.parseLong(id)));
     }
 
-    /** Whether the statement's own plan reads {@code table}, apart from time travel. */
-    static boolean scans(TableRef table) {
+    /** The versions of {@code table} that the statement's own plan reads, apart from time travel and what it rewrites. */
+    static Optional<Read> scanned(TableRef table) {
+        return scanned(table, source -> true);
+    }
+
+    static Optional<Read> scanned(TableRef table, Predicate<LedgerlineTable> counts) {
         return Trees.nodes(find().orElseThrow().normalized(), DataSourceV2Relation.class).stream()
-                .anyMatch(relation -> relation.table() instanceof LedgerlineTable source
-                        && source.ref().id().equals(table.id())
-                        && !source.ref().isTimeTravel());
+                .flatMap(relation -> relation.table() instanceof LedgerlineTable source && counts.test(source)
+                        ? Stream.of(source.ref())
+                        : null)
+                .filter(source -> source.isSameTable(table) && !source.isTimeTravel())
+                .map(source -> new Read(source.version(), source.version(), null))
+                .reduce(Read::and);
     }
 
     static boolean isDrop() {
@@ -49,18 +57,18 @@ final class RunningStatement {
      * version than the target's.
      */
     static Optional<Read> read(TableRef table) {
+        return versionsRead(table)
+                .map(read -> new Read(read.oldest(), read.newest(), Scans.where(find().orElseThrow(), table)));
+    }
+
+    /** The same without a condition, which is known only once Spark has planned the statement. */
+    static Optional<Read> versionsRead(TableRef table) {
         QueryExecution statement = find().orElseThrow();
-        List<Long> versions = Stream.concat(Stream.of(statement), feedingBatch(statement).stream())
+        return Stream.concat(Stream.of(statement), feedingBatch(statement).stream())
                 .flatMap(query -> Provenance.of(query, table).stream())
-                .flatMap(source ->
-                        source instanceof TableRef read && read.id().equals(table.id()) ? Stream.of(read) : null)
-                .map(TableRef::version)
-                .sorted()
-                .toList();
-        return versions.isEmpty()
-                ? Optional.empty()
-                : Optional.of(
-                        new Read(versions.get(0), versions.get(versions.size() - 1), Scans.where(statement, table)));
+                .flatMap(source -> source instanceof TableRef read && read.isSameTable(table) ? Stream.of(read) : null)
+                .map(read -> new Read(read.version(), read.version(), null))
+                .reduce(Read::and);
     }
 
     /** The statement's rows of unknown origin. What a batch's RDD has read is known from its stream. */

@@ -91,7 +91,7 @@ final class Scans {
     private static List<PlanScan> of(QueryExecution query, TableRef table) {
         return Trees.nodes(query.optimizedPlan(), DataSourceV2ScanRelation.class).stream()
                 .flatMap(relation -> relation.scan() instanceof PlanScan scan
-                                && scan.files().table().id().equals(table.id())
+                                && scan.files().table().isSameTable(table)
                         ? Stream.of(scan)
                         : null)
                 .toList();

@@ -17,6 +17,15 @@ record TableRef(Cluster cluster, String name, String id, String location, long v
         return cluster.client().table(name).withId(id);
     }
 
+    /** The same for all its versions. A copy of a table keeps its id, but lies elsewhere. */
+    String identity() {
+        return id + " " + location;
+    }
+
+    boolean isSameTable(TableRef other) {
+        return identity().equals(other.identity());
+    }
+
     TableRef at(long otherVersion) {
         return new TableRef(cluster, name, id, location, otherVersion, isTimeTravel);
     }

@@ -7,6 +7,8 @@ import org.apache.spark.sql.catalyst.plans.logical.DomainJoin;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.connector.catalog.Table;
+import org.apache.spark.sql.connector.write.RowLevelOperation;
 import org.apache.spark.sql.connector.write.RowLevelOperation.Command;
 import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -48,17 +50,16 @@ final class TargetCopies extends Rule<LogicalPlan> {
                         DataSourceV2Relation.class, scan -> isTarget(scan, rewrite) ? ordinary(scan) : scan)))));
     }
 
-    private static boolean isTarget(DataSourceV2Relation scan, Rewrite rewrite) {
+    static boolean isTarget(DataSourceV2Relation scan, RowLevelOperation rewrite) {
         return scan.table() instanceof RowLevelOperationTable target && rewrite.equals(target.operation());
     }
 
     private static LogicalPlan ordinary(DataSourceV2Relation scan) {
+        return over(((RowLevelOperationTable) scan.table()).table(), scan);
+    }
+
+    static DataSourceV2Relation over(Table table, DataSourceV2Relation scan) {
         return scan.copy(
-                ((RowLevelOperationTable) scan.table()).table(),
-                scan.output(),
-                scan.catalog(),
-                scan.identifier(),
-                scan.options(),
-                scan.timeTravelSpec());
+                table, scan.output(), scan.catalog(), scan.identifier(), scan.options(), scan.timeTravelSpec());
     }
 }
