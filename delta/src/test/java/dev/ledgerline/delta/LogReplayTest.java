@@ -231,6 +231,17 @@ class LogReplayTest {
     }
 
     @Test
+    void catchingUpMatchesColumnsByName() throws IOException {
+        workspace.importFrom(source);
+        commit(1, METADATA.replace(":[{", ":[{'name':'m','type':'string'},{".replace("'", "\\'")), add("a", 7));
+
+        workspace.importFrom(source);
+
+        assertThat(workspace.describe().schema()).extracting(Field::name).containsExactly("n", "m");
+        assertThat(workspace.files()).containsOnlyKeys("a");
+    }
+
+    @Test
     void aColumnThatCatchingUpAddsIsNullable() throws IOException {
         workspace.importFrom(source);
         commit(1, METADATA.replace("}]", "},{'name':'m','type':'long','nullable':false}]".replace("'", "\\'")));

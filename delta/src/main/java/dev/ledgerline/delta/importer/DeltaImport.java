@@ -26,7 +26,10 @@ import dev.ledgerline.delta.log.TableHeader;
 import dev.ledgerline.delta.log.Workers;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +50,9 @@ public final class DeltaImport {
     private final List<LogFile> wholeLog;
     private final String mark;
     private final TableHeader header;
-    private final TableDefinition definition;
+
+    /** The Delta table's, with the columns in the order of the table that is brought up to date. */
+    private TableDefinition definition;
 
     /** The table afterwards, how many adds and removes this run committed, and the rules for writers that it lacks. */
     public record Result(
@@ -117,6 +122,7 @@ public final class DeltaImport {
     private Result update(Table table, Store folder) {
         TableInfo before = table.describe(At.newest());
         long imported = importedVersion(table, before);
+        definition = inOrderOf(before.schema());
         List<Field> newColumns = newColumns(table.name(), before.definition());
         boolean goesOn =
                 imported >= 0 && LogMark.holds(source, lastCommit(table).author());
@@ -196,6 +202,22 @@ public final class DeltaImport {
         return imported;
     }
 
+    /** Delta finds columns by name, and delta-rs moves the partition columns when it adds one. */
+    private TableDefinition inOrderOf(List<Field> known) {
+        Map<String, Integer> places = new HashMap<>();
+        known.forEach(column -> places.put(column.name(), places.size()));
+        List<Field> columns = definition.schema().stream()
+                .sorted(Comparator.comparingInt(column -> places.getOrDefault(column.name(), known.size())))
+                .toList();
+        return new TableDefinition(
+                columns,
+                definition.partitionBy(),
+                definition.checkpointInterval(),
+                definition.retention(),
+                definition.keyRetention(),
+                definition.root());
+    }
+
     private List<Field> newColumns(String name, TableDefinition current) {
         List<Field> columns = definition.schema();
         int known = current.schema().size();
@@ -203,7 +225,7 @@ public final class DeltaImport {
                 || !shapeOf(columns.subList(0, known)).equals(shapeOf(current.schema()))
                 || !definition.partitionBy().equals(current.partitionBy())) {
             throw LedgerlineException.badRequest("The Delta table's columns have changed since '" + name
-                    + "' was imported, and not only by new ones at the end." + REMEDY);
+                    + "' was imported, and not only by new ones." + REMEDY);
         }
         List<Field> now = Fields.all(columns.subList(0, known));
         List<Field> then = Fields.all(current.schema());
