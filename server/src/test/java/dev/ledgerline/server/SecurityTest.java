@@ -84,6 +84,19 @@ class SecurityTest {
     }
 
     @Test
+    void coordinatorsAcceptEachOtherInTheMiddleOfARotation() throws IOException {
+        try (Served first = withTokens(TOKENS);
+                Served second = withTokens("admin a-token-that-the-first-lacks\n" + TOKENS.substring(1))) {
+            String table = first.create("t", as(Role.ADMIN));
+            assertThat(second.commit(table, adds(0, 1), as(Role.WRITE))).isEqualTo(1);
+            assertThat(second.get(table, as(Role.READ)).json().get("sequencer").asText())
+                    .isEqualTo(first.url());
+            first.get(table, "Authorization: Bearer a-token-that-the-first-lacks token-that-may-read")
+                    .expect(401);
+        }
+    }
+
+    @Test
     void tokensAreReplacedWithoutARestart() throws IOException {
         try (Served served = withTokens(TOKENS)) {
             Files.writeString(served.config().tokenFile(), "admin a-new-token-for-the-admin\n");

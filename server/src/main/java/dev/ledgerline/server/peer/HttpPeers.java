@@ -174,7 +174,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
                     lastChances.replied(address);
                 });
         if (tokens != null) {
-            String authorization = "Bearer " + tokens.own();
+            String authorization = "Bearer " + String.join(" ", tokens.own());
             request.headers(headers -> headers.put(HttpHeader.AUTHORIZATION, authorization));
         }
         return request;
@@ -261,7 +261,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
         }
         return switch (reply.getStatus()) {
             case 401, 403 ->
-                new PeerRefusalException(story + " All coordinators must accept each other's first admin token.");
+                new PeerRefusalException(story + " All coordinators must share one of their first admin tokens.");
             case 413 -> LedgerlineException.tooLarge(story);
             case 400 -> new PeerRefusalException(story);
             case 503 -> LedgerlineException.busy(story);

@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Role;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -75,11 +76,16 @@ public final class Guard {
                     ErrorCode.UNAUTHORIZED,
                     "A token is needed. Send 'Authorization: Bearer TOKEN', or set LEDGERLINE_TOKEN for the command line.");
         }
-        Role role = tokens.roleOf(authorization.substring(BEARER.length()).strip());
-        if (role == null) {
-            throw new LedgerlineException(ErrorCode.UNAUTHORIZED, "The token is not in this coordinator's token file.");
+        String shown = authorization.substring(BEARER.length()).strip();
+        Role role = tokens.roleOf(shown);
+        if (role != null) {
+            return role;
         }
-        return role;
+        // Another coordinator shows several admin tokens.
+        if (Arrays.stream(shown.split(" ", Tokens.MOST_SHOWN)).anyMatch(token -> tokens.roleOf(token) == Role.ADMIN)) {
+            return Role.ADMIN;
+        }
+        throw new LedgerlineException(ErrorCode.UNAUTHORIZED, "The token is not in this coordinator's token file.");
     }
 
     private static LedgerlineException forbidden(String detail) {

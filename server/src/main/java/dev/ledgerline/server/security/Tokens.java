@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class Tokens {
+    /** How many tokens one request may show. During a rotation, a peer knows only the old one or only the new one. */
+    static final int MOST_SHOWN = 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
     private static final int MIN_LENGTH = 16;
     private static final Pattern LINE =
@@ -50,10 +53,13 @@ public final class Tokens {
         return role;
     }
 
-    /** What this coordinator shows to the others: the file's first admin token. */
-    public String own() {
-        Token first = tokens.stream().filter(Token::isAdmin).findFirst().orElseThrow();
-        return new String(first.bytes, StandardCharsets.UTF_8);
+    /** What this coordinator shows to the others: the file's first admin tokens, of which they need to know one. */
+    public List<String> own() {
+        return tokens.stream()
+                .filter(Token::isAdmin)
+                .limit(MOST_SHOWN)
+                .map(token -> new String(token.bytes, StandardCharsets.UTF_8))
+                .toList();
     }
 
     /** Takes up changes to the file. If it has become unusable, the tokens stay as they were. */
