@@ -21,7 +21,7 @@ public final class FormerMerges {
     private static final int NAMES_AT_ONCE = 1000;
     private static final int BYTES_PER_ID = 48;
 
-    private record CacheKey(String tableId) {}
+    private record CacheKey(Store store, String tableId) {}
 
     private FormerMerges() {}
 
@@ -35,7 +35,9 @@ public final class FormerMerges {
                 .resources()
                 .cache()
                 .getShared(
-                        new CacheKey(state.id()), () -> planned(table, state), ids -> (long) BYTES_PER_ID * ids.size());
+                        new CacheKey(table.storage().store(), state.id()),
+                        () -> planned(table, state),
+                        ids -> (long) BYTES_PER_ID * ids.size());
         return planned.stream()
                 .filter(id -> id.low() == attempt.low() && MergeTracker.versionOf(table, state, id) != null)
                 .findFirst()

@@ -13,6 +13,7 @@ import dev.ledgerline.core.sequence.SingleUse;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -46,9 +47,14 @@ public final class MergeObjects {
         return Envelope.MERGE_PLAN.create(storage.store(), id.objectName(PLAN), plan) ? plan : plan();
     }
 
+    /** Two copies of a table give one id to merges that have the same key and slot. */
+    private record PlanKey(Store store, RunId merge) {}
+
     public MergePlan plan() {
         String name = id.objectName(PLAN);
-        return storage.resources().cache().getShared(name, () -> readPlan(name), MergePlan::retainedBytes);
+        return storage.resources()
+                .cache()
+                .getShared(new PlanKey(storage.store(), id), () -> readPlan(name), MergePlan::retainedBytes);
     }
 
     private MergePlan readPlan(String name) {

@@ -21,16 +21,17 @@ import java.util.TreeSet;
 record ColumnCounts(long first, long last, NavigableMap<Long, Integer> changes) {
     private static final int ENTRY_BYTES = 128;
 
-    private record Key(String tableId) {}
+    /** A copy of a table has the same id. */
+    private record Key(String location, String tableId) {}
 
     /** Covers all the snapshots that a client can get with {@code info}. Their history is read once after each alter. */
     static ColumnCounts upTo(Table table, TableInfo info, Cache cache) {
         long first = info.version() - TableMetadata.ALL_SNAPSHOTS + 1;
-        ColumnCounts known = cache.peek(new Key(info.id()));
+        Key key = new Key(info.location(), info.id());
+        ColumnCounts known = cache.peek(key);
         if (known != null
                 && known.first <= first
-                && (known.last >= info.version()
-                        || known.at(known.last) == info.schema().size())) {
+                && known.at(info.version()) == info.schema().size()) {
             return known;
         }
         ColumnCounts read;
@@ -45,7 +46,7 @@ record ColumnCounts(long first, long last, NavigableMap<Long, Integer> changes) 
         }
         // A look far back must not displace what every query needs.
         if (known == null || known.last <= read.last) {
-            cache.put(new Key(info.id()), read, (long) ENTRY_BYTES * read.changes.size());
+            cache.put(key, read, (long) ENTRY_BYTES * read.changes.size());
         }
         return read;
     }

@@ -58,6 +58,7 @@ final class FileCheck {
     private final Reader reader;
     private final ColumnLookup columns;
     private final Hazards hazards;
+    private final int schemaHash;
     private final FileValues values;
     private final Store ownFolder;
     private final List<Planned> batch = new ArrayList<>();
@@ -67,8 +68,8 @@ final class FileCheck {
 
     private @Nullable Store importedFolder;
 
-    /** Names the rows of a run that have passed. A new column may claim an id or a name that was harmless before. */
-    private record Passed(String tableId, int columns, RunId run) {}
+    /** Names the rows of a run that have passed. A new column may claim an id or a name that was harmless before. A copy of a table has the same id and runs, but its own files and later columns. */
+    private record Passed(String location, String tableId, int columns, int schemaHash, RunId run) {}
 
     private record Planned(
             Store folder, String path, long size, Run run, int row, boolean counted, CheckedRows passed) {}
@@ -80,6 +81,7 @@ final class FileCheck {
         this.table = table;
         columns = new ColumnLookup(table.definition(), new IcebergSchema(table.definition()));
         hazards = new Hazards(table.definition());
+        schemaHash = table.schema().hashCode();
         List<DataType> partitionTypes =
                 table.definition().partitionColumns().stream().map(Field::type).toList();
         values = new FileValues(partitionTypes);
@@ -351,6 +353,6 @@ final class FileCheck {
     }
 
     private Passed keyOf(RunId run) {
-        return new Passed(table.id(), table.definition().schema().size(), run);
+        return new Passed(table.location(), table.id(), table.schema().size(), schemaHash, run);
     }
 }

@@ -57,7 +57,9 @@ public final class VersionWatch implements AutoCloseable {
             if (stopped || waiter.lateNanos() > 0) {
                 wakeIfRoom(waiter);
             } else if (!lane.isCrowded()) {
-                byTable.computeIfAbsent(waiter.tableId, id -> new ArrayList<>()).add(waiter);
+                // A copy of a table has the same id.
+                byTable.computeIfAbsent(waiter.exchange.table() + "/" + waiter.tableId, id -> new ArrayList<>())
+                        .add(waiter);
             }
         }
         Map<String, Runnable> wanted = new HashMap<>();
