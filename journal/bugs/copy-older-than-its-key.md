@@ -23,5 +23,17 @@ takes a refusal for "cannot tell", so a copy of it counts a refusal as right if 
 
 **Cost.** A keyed upload must finish within `keyRetention`. One more header in every reply and keyed write.
 
-**What is left.** A request without `Ledgerline-Sent-Ms` that waits whole is the same bytes as a new use of an expired key, and still
-lands. Requiring the header would refuse every plain HTTP caller. And if a client's clock is fast, its first request to a coordinator looks younger by that much.
+**A refusal that was pushed out.** Only the sender judged whether a create's refusal might be among the forgotten ones, so a forwarded copy
+that was held up for 256 more refusals and a drop took effect. The sequencer now sends such a create back to be judged again
+(`OneOutcomeTest.aCreateWhoseRefusalIsPushedOutOnItsWayToTheSequencerTakesNoEffect`).
+
+**What is left.**
+
+- A request without `Ledgerline-Sent-Ms` that waits whole is the same bytes as a new use of an expired key. No coordinator can tell them apart,
+  so there is no fix short of refusing every plain HTTP caller, or of keeping keys for ever.
+- If a client's clock is fast, its first request to a coordinator looks younger by that much. This has a fix, which was not built: asking
+  each coordinator for its time before the first keyed write, at the cost of a round trip in every short command and first failover.
+  `DoubtTest.aWriteIsNeverDatedAheadOfTheCoordinatorsClock` is expected to fail.
+- A forwarded drop that names a version which is yet to come can land after a copy of it was refused, if 256 more refusals and exactly that
+  version come while it is held up. The fix, not built, is a new field in the call between coordinators.
+  `OneOutcomeTest.norDoesSuchADropOfAVersionThatWasYetToCome` is expected to fail.

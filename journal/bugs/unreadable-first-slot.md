@@ -1,6 +1,6 @@
 # An I/O error on slot 0 stopped the table
 
-Fixed on directories. It came with the fix of [late-slot-in-a-removed-folder](late-slot-in-a-removed-folder.md), and was in no release.
+Fixed on directories, open on S3. It came with the fix of [late-slot-in-a-removed-folder](late-slot-in-a-removed-folder.md), and was in no release.
 
 **Found by** the independent test of that fix, by reading.
 
@@ -11,6 +11,6 @@ Fixed on directories. It came with the fix of [late-slot-in-a-removed-folder](la
 **Fix.** In a directory that can be listed, a slot 0 that fails twice in a row counts as damaged. On S3 a failing read is still
 passed on, since there it is nearly always the store that fails, and more calls would only delay the answer.
 
-**Test.** `RemovedFolderTest.aFirstSlotThatCannotBeReadStopsNoTable`.
+**Test.** `RemovedFolderTest.aFirstSlotThatCannotBeReadStopsNoTable`. `norOnARemoteStore` is expected to fail.
 
 **Cost.** While it fails, as while it is damaged, a new log in the same folder is not told from the old one by it.

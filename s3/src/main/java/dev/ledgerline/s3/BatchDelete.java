@@ -14,6 +14,10 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** What the attempts at one {@code DeleteObjects} have done. Its status is 200 whatever became of each key. */
 final class BatchDelete {
+    /** The object that was meant is not there, though another may have its key. */
+    private static final Set<String> ALREADY_GONE =
+            Set.of("NoSuchVersion", "NoSuchKey", "PreconditionFailed", "412 Precondition Failed");
+
     private List<ObjectIdentifier> left;
     private boolean marked;
     private int unanswered;
@@ -32,7 +36,7 @@ final class BatchDelete {
         unanswered--;
         marked |= reply.deleted().stream().anyMatch(one -> Boolean.TRUE.equals(one.deleteMarker()));
         List<S3Error> failed = reply.errors().stream()
-                .filter(error -> !"NoSuchVersion".equals(error.code()) && !Bucket.isImpossibleName(asRefusal(error)))
+                .filter(error -> !ALREADY_GONE.contains(String.valueOf(error.code())) && !Bucket.isImpossibleName(asRefusal(error)))
                 .toList();
         if (failed.isEmpty()) {
             return new Deleted(marked, unanswered == 0);

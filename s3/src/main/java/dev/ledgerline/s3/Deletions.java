@@ -1,5 +1,7 @@
 package dev.ledgerline.s3;
 
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.StoreException;
@@ -63,6 +65,47 @@ final class Deletions {
         return settled;
     }
 
+    /** Names each object by its versions, or else by its ETag, which S3 compares and MinIO ignores. */
+    Deletion aimAt(List<String> keys) {
+        if (keys.isEmpty()) {
+            return () -> {};
+        } else if (isVersioned || bucket.hasGivenVersion()) {
+            List<Version> versions = explainingRefusal(() -> versionsOf(keys));
+            return () -> explainingRefusal(() -> remove(versions));
+        }
+        List<ObjectIdentifier> tagged = tagsOf(inOrder(keys));
+        return () -> {
+            if (send(tagged.stream()).marked()) {
+                isVersioned = true;
+                deleteVersions(keys);
+            }
+        };
+    }
+
+    private List<ObjectIdentifier> tagsOf(NavigableSet<String> wanted) {
+        String folder = commonPrefix(wanted.first(), wanted.last()).replaceFirst("[^/]*$", "");
+        List<ObjectIdentifier> tagged = new ArrayList<>();
+        String token = null;
+        while (true) {
+            String continuation = token;
+            ListObjectsV2Response page = bucket.listPage(
+                    folder,
+                    Bucket.MOST_KEYS,
+                    request -> request.continuationToken(continuation)
+                            .startAfter(continuation == null ? justBefore(wanted.first()) : null));
+            page.contents().stream()
+                    .filter(object -> wanted.contains(object.key()))
+                    .forEach(object -> tagged.add(ObjectIdentifier.builder()
+                            .key(object.key())
+                            .eTag(object.eTag())
+                            .build()));
+            token = page.nextContinuationToken();
+            if (token == null || page.contents().stream().anyMatch(object -> wanted.higher(object.key()) == null)) {
+                return tagged;
+            }
+        }
+    }
+
     /** Those of some absent keys that have versions or markers. */
     List<String> hiddenAmong(List<String> absent) {
         return absent.isEmpty() || !(isVersioned || bucket.hasGivenVersion())
@@ -71,20 +114,21 @@ final class Deletions {
                         versionsOf(absent).stream().map(Version::key).distinct().toList());
     }
 
-    /** The latest versions go last, so that an older one never comes to light, even after a crash. */
     private boolean deleteVersions(List<String> keys) {
-        return explainingRefusal(() -> {
-            List<Version> versions = versionsOf(keys);
-            boolean settled = true;
-            for (boolean latest : List.of(false, true)) {
-                settled &= send(versions.stream()
-                                .filter(version -> version.isLatest == latest)
-                                .map(version -> identify(version.key, version.id)))
-                        .settled();
-            }
-            // While versioning is suspended, every new object has the id "null".
-            return settled || versions.stream().noneMatch(version -> "null".equals(version.id));
-        });
+        return explainingRefusal(() -> remove(versionsOf(keys)));
+    }
+
+    /** The latest versions go last, so that an older one never comes to light, even after a crash. */
+    private boolean remove(List<Version> versions) {
+        boolean settled = true;
+        for (boolean latest : List.of(false, true)) {
+            settled &= send(versions.stream()
+                            .filter(version -> version.isLatest == latest)
+                            .map(version -> identify(version.key, version.id)))
+                    .settled();
+        }
+        // While versioning is suspended, every new object has the id "null".
+        return settled || versions.stream().noneMatch(version -> "null".equals(version.id));
     }
 
     private <T> T explainingRefusal(Supplier<T> work) {

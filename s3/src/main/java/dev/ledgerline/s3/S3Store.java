@@ -1,5 +1,6 @@
 package dev.ledgerline.s3;
 
+import dev.ledgerline.core.store.Deletion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
@@ -181,6 +182,11 @@ final class S3Store implements Store {
     @Override
     public boolean delete(List<String> names) {
         return deletions.delete(possible(names));
+    }
+
+    @Override
+    public Deletion aimAt(List<String> names) {
+        return deletions.aimAt(possible(names));
     }
 
     @Override

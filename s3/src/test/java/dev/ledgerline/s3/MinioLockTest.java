@@ -1,5 +1,6 @@
 package dev.ledgerline.s3;
 
+import dev.ledgerline.core.store.AimedDeletes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -88,6 +89,30 @@ class MinioLockTest {
         THREADS.shutdownNow();
         if (minio != null) {
             minio.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void anAimedDeleteTakesItsObjects() {
+        AimedDeletes.assertOnlyItsObjectsGo(store);
+    }
+
+    @Test
+    @KnownBug("cleanup-in-a-folder-that-is-being-removed")
+    void anAimedDeleteSparesTheNextFolderWithoutVersioning() {
+        AimedDeletes.assertTheNextFolderIsSpared(store);
+    }
+
+    @Test
+    void withVersioningItDoes() {
+        try (S3Client client = clientAt(port)) {
+            client.createBucket(create -> create.bucket("versioned"));
+            client.putBucketVersioning(
+                    put -> put.bucket("versioned").versioningConfiguration(config -> config.status("Enabled")));
+            Store versioned = S3StoreProvider.open("s3://versioned/store", client);
+
+            AimedDeletes.assertOnlyItsObjectsGo(versioned);
+            AimedDeletes.assertTheNextFolderIsSpared(versioned);
         }
     }
 

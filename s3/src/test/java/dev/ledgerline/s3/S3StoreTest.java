@@ -1,5 +1,6 @@
 package dev.ledgerline.s3;
 
+import dev.ledgerline.core.store.AimedDeletes;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.store.CorruptException;
@@ -14,6 +15,12 @@ class S3StoreTest extends StoreContract {
     @Override
     protected Store newStore(Resources resources) {
         return Stores.open(S3Server.shared().newLocation(), resources);
+    }
+
+    @Test
+    void anAimedDeleteTakesItsObjectsAndSparesTheNextFolder() {
+        AimedDeletes.assertOnlyItsObjectsGo(store);
+        AimedDeletes.assertTheNextFolderIsSpared(store);
     }
 
     @Test

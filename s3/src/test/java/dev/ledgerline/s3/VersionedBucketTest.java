@@ -1,5 +1,6 @@
 package dev.ledgerline.s3;
 
+import dev.ledgerline.core.store.AimedDeletes;
 import static dev.ledgerline.s3.FaultyRelay.PASS;
 import static dev.ledgerline.s3.FaultyRelay.error;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,6 +51,12 @@ class VersionedBucketTest {
         client.close();
         relayed.close();
         relay.close();
+    }
+
+    @Test
+    void anAimedDeleteTakesItsObjectsAndSparesTheNextFolder() {
+        AimedDeletes.assertOnlyItsObjectsGo(store);
+        AimedDeletes.assertTheNextFolderIsSpared(store);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.cleanup;
 
+import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
@@ -48,7 +49,7 @@ final class Sweep {
         }
         TableState root = table.roots().read(atOrBelow.get(0));
         table.log().raiseFloor(floorSlot);
-        table.roots().delete(atOrBelow.subList(1, atOrBelow.size()));
+        delete(atOrBelow.stream().skip(1).map(RootName::objectName).toList(), root);
         long first = 0;
         do {
             List<Long> numbers = table.log().list(first, SLOTS_AT_ONCE).stream()
@@ -77,7 +78,7 @@ final class Sweep {
             }
         });
         deleteObjects(root, released);
-        delete(List.copyOf(slots));
+        delete(List.copyOf(slots), root);
     }
 
     /** Damage, or a late fence in a freed slot, can make a true slot seem void. Its runs then wait for the horizon. */
@@ -131,18 +132,26 @@ final class Sweep {
                 garbage.add(name);
             }
             if (garbage.size() == DELETES_AT_ONCE) {
-                delete(List.copyOf(garbage));
+                delete(List.copyOf(garbage), root);
                 garbage.clear();
             }
         }
-        delete(garbage);
+        delete(garbage, root);
     }
 
-    /** A sweep can take minutes, and the next log in a folder that was removed meanwhile has the same names. */
-    private void delete(List<String> names) {
-        if (!names.isEmpty()) {
+    /**
+     * The next log in a folder that was removed meanwhile has the same names. Another copy of this table even has the
+     * same origin, but not the floor's root.
+     */
+    private void delete(List<String> names, TableState root) {
+        if (names.isEmpty()) {
+            return;
+        }
+        try (Deletion deletion = store.aimAt(names)) {
             table.log().origin().requireSame();
-            store.delete(names);
+            if (store.size(RootName.of(root).objectName()) >= 0) {
+                deletion.run();
+            }
         }
     }
 }

@@ -46,9 +46,9 @@ public final class Leader {
             Identity last = draft.identity();
             if (checkedSlot != null
                     && last != null
-                    && last.createdSlot() > checkedSlot
-                    && last.mayHaveForgottenKeys()) {
-                // Its key may have been pushed out since, so its sender must check its age again.
+                    && ((last.createdSlot() > checkedSlot && last.mayHaveForgottenKeys())
+                            || (draft.slot() - 1 > checkedSlot && last.mayHaveForgottenRefusals()))) {
+                // Its key or its refusal may have been pushed out since, so its sender must check its age again.
                 throw new NotSequencerException();
             }
             return List.of(new Entry.Created(id, definition, table.nowMillis(), key));

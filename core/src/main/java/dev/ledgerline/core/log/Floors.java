@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.CorruptException;
@@ -44,9 +45,10 @@ final class Floors {
                     name + " was left by an earlier table, so cleanup waits for its next floor.");
         }
         own = name;
-        List<String> lower = store.list(FOLDER, name, 1000);
-        origin.requireSame();
-        store.delete(lower);
+        try (Deletion lower = store.aimAt(store.list(FOLDER, name, 1000))) {
+            origin.requireSame();
+            lower.run();
+        }
     }
 
     /** One that cannot be read still counts, since its name says all. */

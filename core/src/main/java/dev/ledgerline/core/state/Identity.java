@@ -51,6 +51,10 @@ public record Identity(String id, long createdSlot, TableDefinition definition, 
         return writes(keys).size() >= KEPT_KEYS;
     }
 
+    public boolean mayHaveForgottenRefusals() {
+        return refusals(keys).size() >= KEPT_KEYS;
+    }
+
     /** Whether refusals from {@code timeMillis} on may have been displaced by later ones. */
     public boolean mayHaveForgottenRefusalsSince(long timeMillis) {
         List<Key> kept = refusals(keys);

@@ -101,6 +101,14 @@ public final class BlockCache extends ForwardingStore {
     }
 
     @Override
+    public Deletion aimAt(List<String> names) {
+        return inner.aimAt(names).through(deleting -> {
+            deleting.run();
+            names.forEach(this::distrust);
+        });
+    }
+
+    @Override
     public Store under(String folder) {
         return new BlockCache(inner.under(folder), shared);
     }

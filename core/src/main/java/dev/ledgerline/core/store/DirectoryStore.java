@@ -1,5 +1,6 @@
 package dev.ledgerline.core.store;
 
+import java.nio.file.attribute.FileTime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
@@ -28,6 +29,10 @@ final class DirectoryStore implements Store {
 
     private final Folders folders;
     private final Path base;
+
+    private interface Unlink {
+        void file(Path path) throws IOException;
+    }
 
     private DirectoryStore(Folders folders, Path base) {
         this.folders = folders;
@@ -140,12 +145,44 @@ final class DirectoryStore implements Store {
 
     @Override
     public boolean delete(List<String> names) {
+        return delete(names, DirectoryStore::deleteFile);
+    }
+
+    @Override
+    public Deletion aimAt(List<String> names) {
+        FolderHandles handles = new FolderHandles();
+        try {
+            names.stream().map(name -> Folders.parent(path(name))).distinct().forEach(folder -> {
+                try {
+                    handles.open(folder);
+                } catch (IOException failure) {
+                    requireAbsent("open", folder, failure);
+                }
+            });
+        } catch (RuntimeException failure) {
+            handles.close();
+            throw failure;
+        }
+        return new Deletion() {
+            @Override
+            public void run() {
+                delete(names, handles::delete);
+            }
+
+            @Override
+            public void close() {
+                handles.close();
+            }
+        };
+    }
+
+    private boolean delete(List<String> names, Unlink unlink) {
         Set<Path> touched = new LinkedHashSet<>();
         StoreException refusal = null;
         for (String name : names) {
             Path path = path(name);
             try {
-                deleteFile(path);
+                unlink.file(path);
                 touched.add(Folders.parent(path));
             } catch (IOException failure) {
                 StoreException failed = StoreException.failed("delete", path.toString(), failure);
@@ -185,10 +222,19 @@ final class DirectoryStore implements Store {
 
     @Override
     public OptionalLong storedMillis(String name) {
+        return dateOf(name, "lastModifiedTime");
+    }
+
+    @Override
+    public OptionalLong arrivedMillis(String name) {
+        return dateOf(name, "unix:ctime");
+    }
+
+    private OptionalLong dateOf(String name, String attribute) {
         Path path = path(name);
         try {
             return OptionalLong.of(
-                    Files.getLastModifiedTime(path, NOFOLLOW_LINKS).toMillis());
+                    ((FileTime) Files.getAttribute(path, attribute, NOFOLLOW_LINKS)).toMillis());
         } catch (IOException failure) {
             requireAbsent("read", path, failure);
             return OptionalLong.empty();
@@ -212,7 +258,7 @@ final class DirectoryStore implements Store {
     }
 
     /** A link is removed itself, never what it points to. */
-    private static void deleteFile(Path path) throws IOException {
+    static void deleteFile(Path path) throws IOException {
         Folders.requireNoLinks(Folders.parent(path));
         if (!Files.isDirectory(path, NOFOLLOW_LINKS)) {
             Files.deleteIfExists(path);

@@ -144,4 +144,14 @@ final class FolderStore implements Store {
     public void getFile(String name, Path target) {
         parent.getFile(prefix + name, target);
     }
+
+    @Override
+    public Deletion aimAt(List<String> names) {
+        return parent.aimAt(names.stream().map(name -> prefix + name).toList());
+    }
+
+    @Override
+    public OptionalLong arrivedMillis(String name) {
+        return parent.arrivedMillis(prefix + name);
+    }
 }

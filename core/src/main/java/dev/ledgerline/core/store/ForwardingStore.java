@@ -113,4 +113,14 @@ abstract class ForwardingStore implements Store {
     public OptionalLong clockMillis(String prefix) {
         return inner.clockMillis(prefix);
     }
+
+    @Override
+    public Deletion aimAt(List<String> names) {
+        return inner.aimAt(names);
+    }
+
+    @Override
+    public OptionalLong arrivedMillis(String name) {
+        return inner.arrivedMillis(name);
+    }
 }

@@ -44,6 +44,11 @@ public final class SpillOverlay extends ForwardingStore {
     }
 
     @Override
+    public Deletion aimAt(List<String> names) {
+        return spill.aimAt(names);
+    }
+
+    @Override
     public byte @Nullable [] read(String name) {
         return holderOf(name).read(name);
     }

@@ -32,6 +32,12 @@ class DirectoryStoreTest extends StoreContract {
     }
 
     @Test
+    void anAimedDeleteTakesItsObjectsAndSparesTheNextFolder() {
+        AimedDeletes.assertOnlyItsObjectsGo(store);
+        AimedDeletes.assertTheNextFolderIsSpared(store);
+    }
+
+    @Test
     void createsSucceedWhileOthersRemoveTheEmptyFolder() {
         try (Cores cores = Cores.pool(1)) {
             cores.forEachBlocking(4, writer -> {

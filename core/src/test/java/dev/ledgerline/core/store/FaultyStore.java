@@ -1,5 +1,6 @@
 package dev.ledgerline.core.store;
 
+import java.util.Objects;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -257,22 +258,33 @@ public final class FaultyStore implements Store {
 
     @Override
     public boolean delete(List<String> names) {
+        return delete(names, name -> true);
+    }
+
+    @Override
+    public Deletion aimAt(List<String> names) {
+        Map<String, Object> aimed = new HashMap<>();
+        names.forEach(name -> aimed.put(name, disk.objects.identityOf(name)));
+        return () -> delete(names, name -> Objects.equals(aimed.get(name), disk.objects.identityOf(name)));
+    }
+
+    private boolean delete(List<String> names, Predicate<String> isMeant) {
         boolean settled = true;
         for (String name : names) {
-            while (!tryDelete(name)) {
+            while (!tryDelete(name, () -> isMeant.test(name) && remove(name))) {
                 settled = false;
             }
         }
         return settled;
     }
 
-    private boolean tryDelete(String name) {
+    private boolean tryDelete(String name, Supplier<Boolean> effect) {
         try {
-            step(Kind.DELETE, name, () -> remove(name));
+            step(Kind.DELETE, name, effect);
             return true;
         } catch (LateWrite late) {
             synchronized (disk) {
-                disk.lateWrites.add(() -> remove(name));
+                disk.lateWrites.add(effect::get);
             }
             return false;
         }

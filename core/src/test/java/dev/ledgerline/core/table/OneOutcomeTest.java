@@ -249,6 +249,48 @@ class OneOutcomeTest {
         assertThat(ledger.tables()).doesNotContain("often");
     }
 
+    @Test
+    void aCreateWhoseRefusalIsPushedOutOnItsWayToTheSequencerTakesNoEffect() {
+        follower.assertCurrent();
+        holdUpNextCall(() -> {
+            assertRefused(
+                    ErrorCode.CONFLICT, () -> sequencer.ledger.create(TableFixture.NAME, Cluster.DEFINITION, "key"));
+            pushRefusalsOut();
+            sequencer.table().drop();
+        });
+
+        assertRefused(
+                ErrorCode.OUTCOME_UNKNOWN, () -> follower.ledger.create(TableFixture.NAME, Cluster.DEFINITION, "key"));
+
+        assertThat(sequencer.ledger.tables()).isEmpty();
+        follower.ledger.create(TableFixture.NAME, Cluster.DEFINITION, "another");
+    }
+
+    @Test
+    @KnownBug("copy-older-than-its-key")
+    void norDoesSuchADropOfAVersionThatWasYetToCome() {
+        follower.assertCurrent();
+        holdUpNextCall(() -> {
+            assertRefused(ErrorCode.CONFLICT, () -> sequencer.table().drop("key", 3L));
+            pushRefusalsOut();
+            sequencer.append(1);
+        });
+
+        Throwable unused = catchThrowable(
+                () -> follower.table().forRequestOfAge(Duration.ZERO).drop("key", 3L));
+
+        assertThat(sequencer.ledger.tables()).contains(TableFixture.NAME);
+    }
+
+    private void pushRefusalsOut() {
+        cluster.clock.advance(Duration.ofSeconds(3));
+        for (int i = 0; i < Identity.KEPT_KEYS; i++) {
+            String key = "other " + i;
+            assertRefused(
+                    ErrorCode.CONFLICT, () -> sequencer.ledger.create(TableFixture.NAME, Cluster.DEFINITION, key));
+        }
+    }
+
     /** As from a plain HTTP client that does not say when it sent the write. */
     @Test
     @KnownBug("copy-older-than-its-key")

@@ -232,12 +232,36 @@ class RemovedFolderTest {
     }
 
     @Test
+    @KnownBug("unreadable-first-slot")
+    void norOnARemoteStore() {
+        cluster.start().append(7);
+        Node node = cluster.startRemote("a");
+        node.store.failAlways(Kind.READ.of(Log.nameOf(0)));
+
+        assertThatCode(node::assertCurrent).doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug("late-slot-in-a-removed-folder")
+    void aSlotThatLandsBeforeTheNameIsUsedAgainStopsNoCreate() {
+        Node paused = cluster.start("old");
+        fill(paused, 2);
+        paused.pauseAt(Kind.CREATE.of("log/"), () -> {
+            cluster.start().table().drop();
+            cluster.store.objects().delete(cluster.objects(""));
+        });
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> paused.send(Edit.add("late", 1), CommitOptions.NONE));
+
+        assertThatCode(() -> cluster.start().ledger.create(TableFixture.NAME, Cluster.DEFINITION))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
     void aSweepThatIsUnderWayDeletesNothingOfTheNextTable() {
         assertSweepSparesTheNextTable(Kind.LIST.of("runs/"));
     }
 
     @Test
-    @KnownBug("cleanup-in-a-folder-that-is-being-removed")
     void norDoesADeleteThatWasHeldUp() {
         assertSweepSparesTheNextTable(Kind.DELETE.of("log/"));
     }

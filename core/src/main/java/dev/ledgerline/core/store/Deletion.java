@@ -1,0 +1,28 @@
+package dev.ledgerline.core.store;
+
+import java.util.function.Consumer;
+
+/** A delete that has been {@linkplain Store#aimAt aimed}. Closing it deletes nothing. For one thread. */
+public interface Deletion extends AutoCloseable {
+    /** Like {@link Store#delete}. */
+    void run();
+
+    @Override
+    default void close() {}
+
+    /** The same, with {@code runner} given the work of {@link #run}. */
+    default Deletion through(Consumer<Runnable> runner) {
+        Deletion aimed = this;
+        return new Deletion() {
+            @Override
+            public void run() {
+                runner.accept(aimed::run);
+            }
+
+            @Override
+            public void close() {
+                aimed.close();
+            }
+        };
+    }
+}
