@@ -1,5 +1,6 @@
 package dev.ledgerline.client;
 
+import dev.ledgerline.api.KnownBug;
 import static dev.ledgerline.client.FakeCoordinator.cutOff;
 import static dev.ledgerline.client.FakeCoordinator.ok;
 import static dev.ledgerline.client.FakeCoordinator.plan;
@@ -91,6 +92,20 @@ class DoubtTest extends Fakes {
         assertThat(sent).hasSize(2);
         assertThat(sent.get(0)).isBetween(startMillis - 1000, startMillis + tookMillis + 1000);
         assertThat(sent.get(1)).isBetween(aheadMillis - 1000, aheadMillis + tookMillis + 1000);
+    }
+
+    @Test
+    @KnownBug("copy-older-than-its-key")
+    void aWriteIsNeverDatedAheadOfTheCoordinatorsClock() throws IOException {
+        long behindMillis = System.currentTimeMillis() - Duration.ofDays(3).toMillis();
+        String reply = version(1).replaceFirst("\r\n", "\r\nLedgerline-Time-Ms: " + behindMillis + "\r\n");
+        FakeCoordinator fake = answering(reply, reply);
+
+        table(fake).commit(Actions.streamed(sink -> sink.remove("a")));
+
+        assertThat(fake.received)
+                .allSatisfy(request -> assertThat(Long.parseLong(request.headers().getOrDefault("ledgerline-sent-ms", "0")))
+                        .isLessThan(behindMillis + Duration.ofDays(1).toMillis()));
     }
 
     @Test

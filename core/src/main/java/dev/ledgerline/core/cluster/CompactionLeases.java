@@ -22,7 +22,8 @@ public final class CompactionLeases {
         TableState state = table.head().peek();
         if (!state.exists()
                 || state.files().liveFiles() <= Compactor.LARGE_ROWS
-                || state.sequencerAddress().isEmpty()) {
+                || state.sequencerAddress().isEmpty()
+                || (!table.head().leads(state) && table.head().mayBeHalfCopied())) {
             return Optional.empty();
         }
         RunId id = router.ask(new Request.TakeCompaction()).job();

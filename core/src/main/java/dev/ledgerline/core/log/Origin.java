@@ -1,5 +1,7 @@
 package dev.ledgerline.core.log;
 
+import java.util.Objects;
+import java.util.OptionalLong;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.CorruptException;
@@ -17,6 +19,7 @@ public final class Origin {
     private final Store store;
     private final AtomicReference<@Nullable Long> known = new AtomicReference<>();
     private volatile boolean isGone;
+    private volatile OptionalLong arrivedMillis = OptionalLong.empty();
 
     Origin(Store store) {
         this.store = store;
@@ -30,8 +33,28 @@ public final class Origin {
     /** Must come before the log is first read. Does nothing once it has found slot 0. */
     public void learn() {
         if (known.get() == null) {
-            known.compareAndSet(null, read());
+            Long found = read();
+            if (found != null) {
+                arrivedMillis = readArrival();
+                known.compareAndSet(null, found);
+            }
         }
+    }
+
+    /** When slot 0 reached this store, as of {@link #learn}. A copy of the table has a date of its own. */
+    public OptionalLong arrivedMillis() {
+        return arrivedMillis;
+    }
+
+    /** Whether slot 0 has another date by now, as in another copy of the table, but also after a change of its owner. */
+    public boolean hasArrivedAgain() {
+        OptionalLong found = arrivedMillis.isEmpty() ? OptionalLong.empty() : readArrival();
+        return found.isPresent() && !found.equals(arrivedMillis);
+    }
+
+    private OptionalLong readArrival() {
+        return Objects.requireNonNullElse(
+                readFirst(store, () -> store.arrivedMillis(Log.nameOf(0))), OptionalLong.empty());
     }
 
     /** Reads slot 0 again, to see whether another log has begun. Returns false if it is lost. */

@@ -48,6 +48,22 @@ final class Continuity {
         }
     }
 
+    /** Gives the origin up if the folder now holds another copy of the table, which has not got as far as {@code end}. */
+    void checkCopy(TableState end) {
+        if (!log.origin().hasArrivedAgain()) {
+            return;
+        }
+        try {
+            Slot known = log.read(end.slot());
+            Slot stored = log.readStored(end.slot());
+            if (known == null || stored == null || stored.term() != known.term() || stored.version() != end.version()) {
+                log.origin().abandon();
+            }
+        } catch (CorruptException e) {
+            // Damage does not show whose slot it was.
+        }
+    }
+
     /** A slot that is written behind a lost one could not be reached by a process that starts afresh. */
     void requireLastSlot(TableState end) {
         if (end.slot() >= 0 && !log.isStored(end.slot()) && log.floor() <= end.slot()) {

@@ -91,7 +91,9 @@ final class Flight {
     }
 
     private Outcome fill(Slot slot) {
-        if (log.fill(slot, bytes())) {
+        if (!footing.mayFollow(draft.base())) {
+            return Outcome.OVERTAKEN;
+        } else if (log.fill(slot, bytes())) {
             return footing.holds(slot) ? Outcome.WON : Outcome.OVERTAKEN;
         }
         log.origin().check();

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
@@ -20,18 +21,28 @@ final class Footing {
 
     private final Log log;
     private final Marker marker;
+    private final Continuity continuity;
     private final Entry.Fence term;
     private final Platform platform;
     private final boolean isRemote;
     private volatile long lookedNanos;
 
-    Footing(Storage storage, Log log, Marker marker, Entry.Fence term) {
+    Footing(Storage storage, Log log, Head head, Entry.Fence term) {
         this.log = log;
-        this.marker = marker;
+        this.marker = head.marker();
+        this.continuity = head.continuity();
         this.term = term;
         this.platform = storage.platform();
         this.isRemote = storage.store().isRemote();
         this.lookedNanos = platform.nanoTime();
+    }
+
+    /** False if the directory has been given another copy of the table, in which a slot after {@code base} has no place. */
+    boolean mayFollow(TableState base) {
+        if (!isRemote) {
+            continuity.checkCopy(base);
+        }
+        return isRemote || !log.origin().isGone();
     }
 
     /** False if that is in doubt. */

@@ -60,6 +60,7 @@ public final class Head {
     private final Leadership leadership;
     private final Marker marker;
     private final Continuity continuity;
+    private final Arrival arrival;
     private final Combiner<Probe> probes;
     private final Lock returning;
     private final AtomicReference<TableState> state = new AtomicReference<>(TableState.BLANK);
@@ -92,6 +93,7 @@ public final class Head {
         this.leadership = leadership;
         this.marker = new Marker(log, platform);
         this.continuity = new Continuity(log, history);
+        this.arrival = new Arrival(storage, log);
         this.probes = new Combiner<>(platform, this::runProbe);
         this.returning = platform.newLock();
     }
@@ -183,6 +185,11 @@ public final class Head {
         return log.origin().isGone();
     }
 
+    /** Whether the folder may be a copy that is not yet whole, so that only somebody's request may take it over. */
+    public boolean mayBeHalfCopied() {
+        return arrival.mayBeUnfinished(peek());
+    }
+
     private TableState look(boolean mustSurvey) {
         TableState known = peek();
         TableState end = readToEnd(known, mustSurvey);
@@ -235,6 +242,10 @@ public final class Head {
 
     Marker marker() {
         return marker;
+    }
+
+    Continuity continuity() {
+        return continuity;
     }
 
     long lastSlot() {
@@ -314,7 +325,7 @@ public final class Head {
     private TableState readToEnd(TableState known, boolean mustSurvey) {
         long startNanos = platform.nanoTime();
         boolean surveys = known.slot() < 0 || mustSurvey || startNanos - surveyedNanos >= SURVEY_EVERY.toNanos();
-        TableState end = known.slot() < 0 ? load(known) : readOn(known, surveys);
+        TableState end = arrival.settled(known, () -> known.slot() < 0 ? load(known) : readOn(known, surveys));
         if (surveys) {
             surveyedNanos = startNanos;
         }
@@ -354,6 +365,9 @@ public final class Head {
         }
         if (isDropped) {
             continuity.checkLastSlot(known);
+        }
+        if (isDropped || !storage.store().isRemote()) {
+            continuity.checkCopy(known);
         }
         requireSameLog(known);
         if (isDropped) {

@@ -60,7 +60,7 @@ public final class Sequencer {
     Sequencer(Storage storage, Log log, Head head, Leadership leadership, Entry.Fence fence, long lastFence) {
         this.log = log;
         this.head = head;
-        this.footing = new Footing(storage, log, head.marker(), fence);
+        this.footing = new Footing(storage, log, head, fence);
         this.leadership = leadership;
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);

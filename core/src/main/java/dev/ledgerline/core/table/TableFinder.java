@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.sequence.BeingCopiedException;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
@@ -138,7 +139,7 @@ final class TableFinder {
         try {
             return summarize(name).id != null;
         } catch (LedgerlineException e) {
-            if (e.code() == ErrorCode.BUSY) {
+            if (e.code() == ErrorCode.BUSY && !(e instanceof BeingCopiedException)) {
                 throw e;
             }
             return true;

@@ -93,7 +93,7 @@ final class TableMaintenance {
             feed.retry();
             TableState state = table.head().current();
             // Only the sequencer can publish a way around damage.
-            if (state.upkeep().hasDiverged() && hasPeers) {
+            if (state.upkeep().hasDiverged() && hasPeers && !table.head().mayBeHalfCopied()) {
                 router.takeOver(state);
             }
             return true;

@@ -2,7 +2,6 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
@@ -167,27 +166,6 @@ class LostObjectsTest {
             assertRefused(ErrorCode.CORRUPT, () -> cluster.start().send(Edit.add("x", 1), CommitOptions.NONE));
 
             assertThat(cluster.objects("log/")).hasSize(3);
-        }
-    }
-
-    @Test
-    @KnownBug("half-copied-folder")
-    void aFolderThatIsBeingCopiedInIsNotFencedUnprompted() {
-        try (Cluster cluster = withoutCheckpoints()) {
-            cluster.start("a").append(10);
-            Map<String, byte[]> rest = cluster.objects("log/").stream()
-                    .skip(8)
-                    .collect(Collectors.toMap(name -> name, cluster.store.objects()::read));
-            cluster.store.objects().delete(List.copyOf(rest.keySet()));
-            // It has the address that the copied log names.
-            Node serving = cluster.start("a");
-            serving.version();
-            cluster.clock.advance(Duration.ofSeconds(5));
-            serving.ledger.watch();
-
-            rest.forEach((name, bytes) -> cluster.store.objects().create(name, ByteBuffer.wrap(bytes)));
-
-            assertThatCode(cluster::assertDurable).doesNotThrowAnyException();
         }
     }
 

@@ -193,8 +193,9 @@ class RemovedFolderTest {
     }
 
     @Test
-    @KnownBug("second-copy-of-a-dropped-table")
     void soIsOneWithAShorterLog() {
+        cluster.store.setClock(cluster.clock::nowMillis);
+        cluster.store.touchAll();
         assertServesCopyThatWentOnBy(1, false);
     }
 
@@ -209,6 +210,8 @@ class RemovedFolderTest {
             original.objects("").forEach(name -> cluster.store
                     .objects()
                     .create(name, ByteBuffer.wrap(original.store.objects().read(name))));
+            cluster.clock.advance(Duration.ofMillis(1));
+            cluster.store.touchAll();
 
             assertRefused(ErrorCode.BUSY, node::version);
             assertThat(node.files(At.newest())).isEqualTo(original.model.newest());

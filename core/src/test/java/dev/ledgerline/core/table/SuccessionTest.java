@@ -1,5 +1,8 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.LedgerlineException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -138,6 +141,38 @@ class SuccessionTest {
             away.send(Edit.add("b", 1), CommitOptions.NONE);
 
             assertThat(Duration.ofNanos(cluster.clock.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(3));
+        }
+    }
+
+    @Test
+    void writesThatWaitDuringOneTrialOfASequencerShareItsOutcome() throws InterruptedException {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node working = cluster.start("working");
+            Cluster.Node cutOff = cluster.start("cutOff");
+            working.append(1);
+            cutOff.append(1);
+            cutOff.hearsPings = false;
+            cutOff.link = delivery -> {
+                throw new PeerUnreachableException("cut off");
+            };
+            List<Throwable> failures = new CopyOnWriteArrayList<>();
+            Runnable write =
+                    () -> failures.add(catchThrowable(() -> cutOff.send(Edit.add("b", 1), CommitOptions.NONE)));
+            Thread second = new Thread(write);
+            // The log moves in the first trial alone, so any further one would depose the sequencer.
+            cluster.clock.onNextSleepOf(QUIET, () -> {
+                working.append(1);
+                second.start();
+                while (second.isAlive() && second.getState() != Thread.State.TIMED_WAITING) {
+                    Thread.onSpinWait();
+                }
+            });
+
+            write.run();
+            second.join();
+
+            assertThat(failures).hasSize(2).hasOnlyElementsOfType(LedgerlineException.class).doesNotContainNull();
+            assertThat(working.table().describe(At.newest()).sequencer()).isEqualTo("working");
         }
     }
 

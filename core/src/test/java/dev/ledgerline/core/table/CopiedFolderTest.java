@@ -1,0 +1,157 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.table.Cluster.Node;
+import dev.ledgerline.core.table.Model.Edit;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A folder that is copied into a served store gets no slot that the copy would meet or lack. */
+class CopiedFolderTest {
+    private static final Duration QUIET = Duration.ofSeconds(1);
+
+    private final Cluster cluster = new Cluster(TableFixture.DEFINITION);
+    private MemoryStore backup;
+    private List<String> slots;
+
+    @BeforeEach
+    void backUp() {
+        cluster.store.setClock(cluster.clock::nowMillis);
+        Node original = cluster.start("a");
+        for (int i = 0; i < 10; i++) {
+            original.append(1);
+            cluster.clock.advance(Duration.ofSeconds(2));
+        }
+        backup = cluster.store.durableObjects();
+        slots = cluster.objects("log/");
+        cluster.store.objects().delete(slots);
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    @Test
+    void aFolderThatIsBeingCopiedInIsNotFencedUnprompted() {
+        copyUpTo(8);
+        // It has the address that the copied log names.
+        Node serving = cluster.start("a");
+        serving.version();
+        cluster.clock.advance(Duration.ofHours(5));
+        serving.ledger.tidy();
+
+        copyUpTo(slots.size());
+
+        cluster.assertDurable();
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void oneThatGrowsIsNeitherServedNorWrittenToUntilItIsQuiet(boolean remote) {
+        copyUpTo(6);
+        Node serving = remote ? cluster.startRemote("a") : cluster.start("a");
+        cluster.clock.onNextSleepOf(QUIET, () -> copyUpTo(8));
+
+        assertRefused(ErrorCode.BUSY, serving::version).hasMessageContaining("being copied");
+        cluster.clock.advance(Duration.ofSeconds(5));
+        assertRefused(ErrorCode.BUSY, () -> serving.send(Edit.add("early", 1), CommitOptions.NONE));
+        assertThat(serving.ledger.tables()).containsExactly(TableFixture.NAME);
+
+        copyUpTo(slots.size());
+        assertRefused(ErrorCode.BUSY, serving::version);
+        cluster.clock.advance(Duration.ofSeconds(10));
+        serving.append(1);
+        cluster.assertDurable();
+    }
+
+    @Test
+    @KnownBug("half-copied-folder")
+    void norIsOneThatHasStalledSinceItWasFirstSeen() {
+        copyUpTo(8);
+        cluster.clock.advance(Duration.ofSeconds(5));
+
+        assertThatThrownBy(() -> cluster.start("a").send(Edit.add("early", 1), CommitOptions.NONE))
+                .isInstanceOf(LedgerlineException.class);
+    }
+
+    @Test
+    void aRestoredTableWaitsForNothingAndFailsOverAsEver() {
+        copyUpTo(slots.size());
+        cluster.clock.advance(QUIET);
+        long startNanos = cluster.clock.nanoTime();
+        Node a = cluster.start("a");
+        Node b = cluster.start("b");
+
+        b.assertCurrent();
+        a.append(1);
+        b.assertCurrent();
+
+        assertThat(cluster.clock.nanoTime()).isEqualTo(startNanos);
+        assertThat(b.table().log().head().mayBeHalfCopied()).isFalse();
+    }
+
+    @Test
+    void oneThatNobodyWritesToGetsASequencerAfterADay() {
+        copyUpTo(slots.size());
+        Node serving = cluster.start("a");
+        serving.version();
+        cluster.clock.advance(Duration.ofDays(1));
+
+        serving.ledger.watch();
+
+        assertThat(cluster.objects("log/")).hasSizeGreaterThan(slots.size());
+    }
+
+    @ParameterizedTest(name = "reads first: {0}")
+    @ValueSource(booleans = {false, true})
+    void aBackupThatReplacesALiveTableUnseenIsServedAndGetsNoHole(boolean readsFirst) {
+        copyUpTo(slots.size());
+        Node serving = cluster.start("a");
+        for (int i = 0; i < 5; i++) {
+            serving.send(Edit.add("bad-" + i, 1), CommitOptions.NONE);
+        }
+        cluster.store.objects().delete(cluster.objects("log/"));
+        copyUpTo(slots.size());
+
+        assertThatThrownBy(readsFirst ? serving::version : () -> serving.send(Edit.add("x", 1), CommitOptions.NONE))
+                .isInstanceOf(LedgerlineException.class);
+
+        assertThat(cluster.objects("log/")).isEqualTo(slots);
+        serving.assertCurrent();
+        serving.append(1);
+        cluster.assertDurable();
+    }
+
+    @Test
+    void newDatesAloneDisturbNothing() {
+        copyUpTo(slots.size());
+        Node serving = cluster.start("a");
+        serving.append(1);
+        cluster.clock.advance(Duration.ofMinutes(1));
+        cluster.store.touchAll();
+
+        assertThatCode(() -> serving.append(2)).doesNotThrowAnyException();
+        serving.assertCurrent();
+        cluster.start("b").append(1);
+    }
+
+    private void copyUpTo(int count) {
+        slots.subList(0, count).forEach(name -> cluster.store.create(name, ByteBuffer.wrap(backup.read(name))));
+    }
+}
