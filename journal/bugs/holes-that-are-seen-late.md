@@ -1,6 +1,6 @@
 # Two kinds of hole in the log were seen too late
 
-Partly fixed. Breaks K4. Both take a store that loses objects which it has confirmed.
+Fixed for commits. Breaks K4. Both take a store that loses objects which it has confirmed.
 
 **Found by** the author, while fixing [the lost slot](missing-slot-taken-for-end.md).
 
@@ -11,16 +11,18 @@ if the store had lost its successor's fence; readers then reported `corrupt`.
 **Cause** A probe of a directory tried only the name behind the absent slot, and listed the folder once a second. A sequencer
 relied on the fence to fail its create.
 
-**Fix** A follower lists the later slots at every probe. A sequencer looks behind its slot before it answers: in a directory at the next
-name, and anywhere with a listing if it has neither seen its marker nor listed the log for a second. Unless what follows builds on its slot,
-the answer is `outcome_unknown`.
+**Fix** A follower lists the later slots at every probe. A sequencer looks behind every slot before it answers: on S3 at its marker, and in a
+directory, or if the marker is gone, with a listing. If what follows went on from another slot, the answer is `outcome_unknown`.
 
-**Test** `LostObjectsTest.aFollowerSeesAWideHoleInADirectoryAtOnce` and `aDeposedSequencerAcknowledgesNothingInThePlaceOfALostFence`.
-`norIfTheTakeoverAndTheLossTakeLessThanASecond` is expected to fail.
+**Test** `LostObjectsTest.aFollowerSeesAWideHoleInADirectoryAtOnce`, `aDeposedSequencerAcknowledgesNothingInThePlaceOfALostFence` and
+`norIfTheTakeoverAndTheLossTakeLessThanASecond`.
 
-**Cost** In a directory, a listing of up to 4,096 names in each probe of a follower, and two small reads for each slot, with a listing at most once
-a second. On S3, two more requests for a slot only if the marker has not been seen for a second. A write that a takeover overtakes then
-gets `outcome_unknown` more often, and its repeat finds the answer.
+**Cost** On S3, a second round trip for every commit: a GET behind each slot's PUT, which does not hold up the next slot. In a directory, a
+listing of up to 4,096 names for each slot, and in each probe of a follower.
 
-**What is left** The takeover and the loss both fall within a second of the sequencer's last look: on S3 of its fence, in a directory of
-that and the next slot. Closing this takes a listing for every commit, which on S3 is a second round trip.
+**Tried and failed** Doubting every slot that the successor's first fence does not build on. Ordinary takeovers then gave `outcome_unknown`, so
+that rule holds only after a second without a look. Sharing the readers' GETs of the marker changed when a sequencer stops overlapping slots.
+
+**What is left** Slots that are lost before anything records them leave no trace, so that has no fix. Within a second of the last look, a slot
+is still confirmed if the look itself fails, or on S3 if it makes no version or the successor has yet to write. And in a directory a deposed
+sequencer can serve an old version in that second, if two slots are lost. The fix for that is a listing in each of its reads, and was not built.

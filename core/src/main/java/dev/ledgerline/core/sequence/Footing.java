@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sequence;
 
+import java.util.stream.Stream;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -16,7 +17,7 @@ import java.util.Optional;
  * lost the fence that should have stopped it, or the whole folder has been removed. Thread-safe.
  */
 final class Footing {
-    /** For so long after it last saw no successor, a sequencer spares itself the costlier ways of looking for one. */
+    /** For so long after it last saw no successor, a sequencer doubts a slot only on evidence. */
     private static final Duration TRUSTED = Duration.ofSeconds(1);
 
     private final Log log;
@@ -52,8 +53,12 @@ final class Footing {
             return isInOwnFolder(slot) && fitsWhatFollows(slot, startNanos);
         }
         try {
-            return isRemote
-                    || (isInOwnFolder(slot) && (!log.isStored(slot.number() + 1) || fitsWhatFollows(slot, startNanos)));
+            if (!isRemote) {
+                return isInOwnFolder(slot) && fitsWhatFollows(slot, startNanos);
+            }
+            // A successor deletes the marker before its fences, and so does a removal of the folder.
+            return (marker.isInForce(term) && log.hasMarker(term.term()))
+                    || (isInOwnFolder(slot) && !isContradicted(slot));
         } catch (StoreException e) {
             // The slot is durable, and no successor was in sight a moment ago.
             return true;
@@ -62,9 +67,7 @@ final class Footing {
 
     private boolean fitsWhatFollows(Slot slot, long startNanos) {
         try {
-            Optional<Slot> successor = log.after(slot.number())
-                    .filter(later -> later.term() != term.term())
-                    .findFirst();
+            Optional<Slot> successor = successorsOf(slot).findFirst();
             if (successor.isEmpty()) {
                 lookedNanos = startNanos;
             }
@@ -72,6 +75,28 @@ final class Footing {
         } catch (CorruptException e) {
             return false;
         }
+    }
+
+    /** Whether a successor has gone on from another slot in this place. Its blind fences show nothing of that. */
+    private boolean isContradicted(Slot slot) {
+        try {
+            Optional<Slot> first = successorsOf(slot).findFirst();
+            // A void slot is never confirmed, since one before it was lost.
+            if (first.isEmpty() || log.isVoid(slot, 0)) {
+                return false;
+            }
+            return !first.get().isFence()
+                    || successorsOf(slot)
+                            .filter(later -> later.lastConfirmed() >= slot.number())
+                            .limit(1)
+                            .anyMatch(later -> later.versionBefore() < slot.version());
+        } catch (CorruptException e) {
+            return true;
+        }
+    }
+
+    private Stream<Slot> successorsOf(Slot slot) {
+        return log.after(slot.number()).filter(later -> later.term() != term.term());
     }
 
     private boolean isInOwnFolder(Slot slot) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -83,7 +82,6 @@ class LostObjectsTest {
 
     @ParameterizedTest(name = "remote: {0}, {1} lost")
     @CsvSource({"false,2", "true,1"})
-    @KnownBug("holes-that-are-seen-late")
     void norIfTheTakeoverAndTheLossTakeLessThanASecond(boolean remote, int lost) {
         assertNothingIsAcknowledgedInAHole(remote, lost, 0);
     }

@@ -54,7 +54,6 @@ class RemovedFolderTest {
     }
 
     @Test
-    @KnownBug("late-slot-in-a-removed-folder")
     void norIsItsWriteAcknowledgedOnARemoteStoreWithinASecond() {
         Node paused = start(true, "old");
         fill(paused, 20);
