@@ -1,6 +1,6 @@
 # A table's folder that is copied into a running store can be taken over half copied
 
-Open. Listed as 6. Breaks B3 for the copy; the original is not touched.
+Fixed, unless the copy stalls. Listed as 6. Breaks B3 for the copy; the original is not touched.
 
 **Found by** the independent tests, as a lead; the author then forced it.
 
@@ -10,7 +10,15 @@ was `corrupt` afterwards.
 **Cause.** A log that has been copied in order, past its newest root, has the same objects as one that ended there. If it names no
 sequencer, or the coordinator's own address, it is taken over at once.
 
-**Test.** `LostObjectsTest.aFolderThatIsBeingCopiedInIsNotFencedUnprompted`, expected to fail.
+**Fix.** A log that was written in place has no version older than its slot 0, so the date at which that slot reached the store (`ctime`, or
+`LastModified`) shows a copy. A copy is served once its last slot is a second old. If it is seen to gain old versions, requests get `busy`
+until it has gained none for 10 s. Until it has had a commit here, or has stood still for a day, only a request takes it over.
 
-**What is left.** Holes, and a log that has not reached its newest root, [are refused](missing-slot-taken-for-end.md). For the rest no stored
-object can tell. Waiting before an unprompted takeover would help only with copies that never stall and tables that nobody writes to, and was not built.
+**Test.** `CopiedFolderTest`. Its `norIsOneThatHasStalledSinceItWasFirstSeen` is expected to fail.
+
+**Cost.** One more HEAD or `stat` to load a table, and two for a copy. A request within a second or two of a copy's end waits up to a second.
+A restored table that nobody writes to has no sequencer for a day: it is not cleaned up or compacted, and on S3 its reads probe the log.
+
+**What is left.** A copy that has stalled for over a second when it is first seen, or for 10 s later on, is served as far as it goes, and a
+write or an open merge's worker takes it over. Its objects and their dates are those of a restored table, so any wait that
+spared it would delay every restore as long. Nor is a second pass of a copy recognised, if it brings versions made after the first.
