@@ -19,6 +19,7 @@ directory, or if the marker is gone, with a listing. If what follows went on fro
 
 **Cost** On S3, a second round trip for every commit: a GET behind each slot's PUT, which does not hold up the next slot. In a directory, a
 listing of up to 4,096 names for each slot, and in each probe of a follower.
+One writer's median commit went from 15.7 to 19.5 ms on a local MinIO, and from 7.7 to 9.2 ms in a directory (one run each, on a loaded machine).
 
 **Tried and failed** Doubting every slot that the successor's first fence does not build on. Ordinary takeovers then gave `outcome_unknown`, so
 that rule holds only after a second without a look. Sharing the readers' GETs of the marker changed when a sequencer stops overlapping slots.

@@ -1,6 +1,5 @@
 package dev.ledgerline.client;
 
-import dev.ledgerline.api.KnownBug;
 import static dev.ledgerline.client.FakeCoordinator.cutOff;
 import static dev.ledgerline.client.FakeCoordinator.ok;
 import static dev.ledgerline.client.FakeCoordinator.plan;
@@ -13,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Split;
@@ -103,9 +103,9 @@ class DoubtTest extends Fakes {
 
         table(fake).commit(Actions.streamed(sink -> sink.remove("a")));
 
-        assertThat(fake.received)
-                .allSatisfy(request -> assertThat(Long.parseLong(request.headers().getOrDefault("ledgerline-sent-ms", "0")))
-                        .isLessThan(behindMillis + Duration.ofDays(1).toMillis()));
+        assertThat(fake.received).allSatisfy(request -> assertThat(
+                        Long.parseLong(request.headers().getOrDefault("ledgerline-sent-ms", "0")))
+                .isLessThan(behindMillis + Duration.ofDays(1).toMillis()));
     }
 
     @Test

@@ -36,7 +36,8 @@ final class BatchDelete {
         unanswered--;
         marked |= reply.deleted().stream().anyMatch(one -> Boolean.TRUE.equals(one.deleteMarker()));
         List<S3Error> failed = reply.errors().stream()
-                .filter(error -> !ALREADY_GONE.contains(String.valueOf(error.code())) && !Bucket.isImpossibleName(asRefusal(error)))
+                .filter(error -> !ALREADY_GONE.contains(String.valueOf(error.code()))
+                        && !Bucket.isImpossibleName(asRefusal(error)))
                 .toList();
         if (failed.isEmpty()) {
             return new Deleted(marked, unanswered == 0);

@@ -1,8 +1,7 @@
 package dev.ledgerline.s3;
 
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.s3.Bucket.Deleted;
@@ -20,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -88,10 +88,8 @@ final class Deletions {
         String token = null;
         while (true) {
             String continuation = token;
-            ListObjectsV2Response page = bucket.listPage(
-                    folder,
-                    Bucket.MOST_KEYS,
-                    request -> request.continuationToken(continuation)
+            ListObjectsV2Response page =
+                    bucket.listPage(folder, Bucket.MOST_KEYS, request -> request.continuationToken(continuation)
                             .startAfter(continuation == null ? justBefore(wanted.first()) : null));
             page.contents().stream()
                     .filter(object -> wanted.contains(object.key()))

@@ -1,6 +1,5 @@
 package dev.ledgerline.s3;
 
-import dev.ledgerline.core.store.AimedDeletes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -8,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.AimedDeletes;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreCheck;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.ledgerline.s3;
 
-import dev.ledgerline.core.store.AimedDeletes;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.core.store.AimedDeletes;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;

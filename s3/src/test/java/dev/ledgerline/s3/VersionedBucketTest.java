@@ -1,12 +1,12 @@
 package dev.ledgerline.s3;
 
-import dev.ledgerline.core.store.AimedDeletes;
 import static dev.ledgerline.s3.FaultyRelay.PASS;
 import static dev.ledgerline.s3.FaultyRelay.error;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.core.store.AimedDeletes;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.table.Ledger;

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.cleanup;
 
-import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
@@ -11,6 +10,7 @@ import dev.ledgerline.core.sequence.SingleUse;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.Iterator;

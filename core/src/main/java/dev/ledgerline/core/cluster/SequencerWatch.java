@@ -46,7 +46,11 @@ public final class SequencerWatch {
 
     public void look() {
         TableState state = head.peek();
-        if (peers.self().isEmpty() || state.identity() == null || head.leads(state) || head.mayBeHalfCopied() || !isTimeToLook(state)) {
+        if (peers.self().isEmpty()
+                || state.identity() == null
+                || head.leads(state)
+                || head.mayBeHalfCopied()
+                || !isTimeToLook(state)) {
             return;
         }
         Entry.Fence sequencer = state.sequencer();

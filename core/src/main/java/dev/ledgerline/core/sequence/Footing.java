@@ -1,16 +1,16 @@
 package dev.ledgerline.core.sequence;
 
-import java.util.stream.Stream;
-import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Tells whether a slot that a sequencer has created is part of the log. A create also succeeds where the store has

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.store;
 
-import java.nio.file.attribute.FileTime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
@@ -13,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -233,8 +233,7 @@ final class DirectoryStore implements Store {
     private OptionalLong dateOf(String name, String attribute) {
         Path path = path(name);
         try {
-            return OptionalLong.of(
-                    ((FileTime) Files.getAttribute(path, attribute, NOFOLLOW_LINKS)).toMillis());
+            return OptionalLong.of(((FileTime) Files.getAttribute(path, attribute, NOFOLLOW_LINKS)).toMillis());
         } catch (IOException failure) {
             requireAbsent("read", path, failure);
             return OptionalLong.empty();

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.sequence.BeingCopiedException;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
@@ -8,6 +7,7 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Origin;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.sequence.BeingCopiedException;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;

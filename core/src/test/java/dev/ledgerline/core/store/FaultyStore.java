@@ -1,6 +1,5 @@
 package dev.ledgerline.core.store;
 
-import java.util.Objects;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -1,13 +1,12 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.api.LedgerlineException;
-import java.util.concurrent.CopyOnWriteArrayList;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -18,6 +17,7 @@ import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -171,7 +171,10 @@ class SuccessionTest {
             write.run();
             second.join();
 
-            assertThat(failures).hasSize(2).hasOnlyElementsOfType(LedgerlineException.class).doesNotContainNull();
+            assertThat(failures)
+                    .hasSize(2)
+                    .hasOnlyElementsOfType(LedgerlineException.class)
+                    .doesNotContainNull();
             assertThat(working.table().describe(At.newest()).sequencer()).isEqualTo("working");
         }
     }
