@@ -16,6 +16,7 @@ import java.util.Map;
 final class FolderHandles implements AutoCloseable {
     private final Map<Path, DirectoryStream<Path>> handles = new HashMap<>();
 
+    @SuppressWarnings("StreamResourceLeak") // They are closed together.
     void open(Path folder) throws IOException {
         Folders.requireNoLinks(folder);
         handles.put(folder, Files.newDirectoryStream(folder));
