@@ -271,26 +271,29 @@ public final class FaultyStore implements Store {
     private boolean delete(List<String> names, Predicate<String> isMeant) {
         boolean settled = true;
         for (String name : names) {
-            while (!tryDelete(name, () -> isMeant.test(name) && remove(name))) {
+            while (!tryDelete(name, isMeant)) {
                 settled = false;
             }
         }
         return settled;
     }
 
-    private boolean tryDelete(String name, Supplier<Boolean> effect) {
+    private boolean tryDelete(String name, Predicate<String> isMeant) {
         try {
-            step(Kind.DELETE, name, effect);
+            step(Kind.DELETE, name, () -> remove(name, isMeant));
             return true;
         } catch (LateWrite late) {
             synchronized (disk) {
-                disk.lateWrites.add(effect::get);
+                disk.lateWrites.add(() -> remove(name, isMeant));
             }
             return false;
         }
     }
 
-    private boolean remove(String name) {
+    private boolean remove(String name, Predicate<String> isMeant) {
+        if (!isMeant.test(name)) {
+            return false;
+        }
         disk.objects.delete(List.of(name));
         return disk.unsynced.remove(name);
     }
