@@ -69,7 +69,7 @@ final class Deletions {
     Deletion aimAt(List<String> keys) {
         if (keys.isEmpty()) {
             return () -> {};
-        } else if (isVersioned || bucket.hasGivenVersion()) {
+        } else if (keepsVersions()) {
             List<Version> versions = explainingRefusal(() -> versionsOf(keys));
             return () -> explainingRefusal(() -> remove(versions));
         }
@@ -104,9 +104,13 @@ final class Deletions {
         }
     }
 
+    boolean keepsVersions() {
+        return isVersioned || bucket.hasGivenVersion();
+    }
+
     /** Those of some absent keys that have versions or markers. */
     List<String> hiddenAmong(List<String> absent) {
-        return absent.isEmpty() || !(isVersioned || bucket.hasGivenVersion())
+        return absent.isEmpty() || !keepsVersions()
                 ? List.of()
                 : explainingRefusal(() ->
                         versionsOf(absent).stream().map(Version::key).distinct().toList());

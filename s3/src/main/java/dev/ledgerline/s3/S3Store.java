@@ -190,6 +190,11 @@ final class S3Store implements Store {
     }
 
     @Override
+    public boolean keepsVersions() {
+        return deletions.keepsVersions();
+    }
+
+    @Override
     public List<String> hiddenAmong(List<String> absent) {
         return deletions.hiddenAmong(possible(absent));
     }

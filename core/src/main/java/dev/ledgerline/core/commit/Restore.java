@@ -36,6 +36,7 @@ final class Restore implements Proposal {
     private final long restored;
     private final KeySearch key;
     private final LastingRefusal refusal;
+    private final LostFiles lostFiles;
 
     private @Nullable Undo undo;
     /** Held back until the key has been looked for in the newest state, since this may be a repeat. */
@@ -56,6 +57,7 @@ final class Restore implements Proposal {
         this.restored = restored;
         this.key = new KeySearch(table.storage(), request.key());
         this.refusal = new LastingRefusal(table.storage(), request);
+        this.lostFiles = new LostFiles(table);
     }
 
     /** Returns the version that the request has, now or from before. */
@@ -113,6 +115,13 @@ final class Restore implements Proposal {
         if (!isDecided(head)) {
             actions.advance(head);
             killed = actions.killedIn(head.files());
+            String lost = lostFiles.anyIn(actions.adds());
+            if (lost != null) {
+                expired = new LedgerlineException(
+                        ErrorCode.VERSION_EXPIRED,
+                        "Version " + restored + " cannot be restored: its file " + lost + " is no longer in the"
+                                + " table's folder. Nothing was written. Restore another version, or put the file back.");
+            }
         }
         lastStep = Duration.ofNanos(platform.nanoTime() - startNanos);
     }

@@ -154,4 +154,9 @@ final class FolderStore implements Store {
     public OptionalLong arrivedMillis(String name) {
         return parent.arrivedMillis(prefix + name);
     }
+
+    @Override
+    public boolean keepsVersions() {
+        return parent.keepsVersions();
+    }
 }

@@ -123,4 +123,9 @@ abstract class ForwardingStore implements Store {
     public OptionalLong arrivedMillis(String name) {
         return inner.arrivedMillis(name);
     }
+
+    @Override
+    public boolean keepsVersions() {
+        return inner.keepsVersions();
+    }
 }

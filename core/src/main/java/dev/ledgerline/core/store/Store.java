@@ -135,6 +135,11 @@ public interface Store {
         return null;
     }
 
+    /** Whether this is a versioned bucket. Does no I/O, and is known once this process has created an object. */
+    default boolean keepsVersions() {
+        return false;
+    }
+
     /** Those of some absent objects that still take room, as older versions in a bucket do, until {@link #delete}. */
     default List<String> hiddenAmong(List<String> absent) {
         return List.of();

@@ -1,0 +1,17 @@
+# After a set-back, a restore made vacuumed files live
+
+Fixed. Breaks R5 and O6.
+
+**Found by** the independent test of the operator's tools.
+
+**How it showed.** A versioned bucket was set back to before a shortened retention, or to a point with an open merge after which the retention was lengthened. Versions whose files vacuum had deleted counted as retained. `restore` brought one back, and every query then failed on a missing file. The manual said that `verify` would report such versions.
+
+**Cause.** A set-back takes vacuum's entries out of the log and leaves the files deleted. Nothing in the log tells such a version from a whole one.
+
+**Fix.** In a versioned bucket a restore looks for each file of the table's own folder that it would add (`LostFiles`), and is refused if one is missing. The manual now says what `verify` covers, and has open merges abandoned after a set-back.
+
+**What remains.** Such a version is still planned, and its reader fails on the missing file instead of getting `version_expired`. `verify --data` opens only the newest version's files.
+
+**Test.** `RestoreOfLostFilesTest`.
+
+**Cost.** In a versioned bucket, one HEAD request for each file that a restore adds, side by side; not timed. A table there whose entries name no real files can no longer be restored. Other stores are as before: their backups hold log and files of one moment.
