@@ -10,7 +10,7 @@ Fixed. Breaks R5 and O6.
 
 **Fix.** In a versioned bucket a restore looks for each file of the table's own folder that it would add (`LostFiles`), and is refused if one is missing. The manual now says what `verify` covers, and has open merges abandoned after a set-back.
 
-**What remains.** Such a version is still planned, and its reader fails on the missing file instead of getting `version_expired`. `verify --data` opens only the newest version's files.
+**What remains.** Such a version is [still planned](vacuumed-versions-are-planned-after-a-set-back.md).
 
 **Test.** `RestoreOfLostFilesTest`.
 

@@ -27,8 +27,9 @@ class RestoreOfLostFilesTest {
         try (S3Client client = S3Server.clientFor(SERVER.endpoint());
                 TestResources resources = TestResources.create(96 << 20)) {
             Store store = S3StoreProvider.open(SERVER.newLocation(), client);
-            client.putBucketVersioning(put -> put.bucket(URI.create(store.location()).getHost())
-                    .versioningConfiguration(config -> config.status(BucketVersioningStatus.ENABLED)));
+            client.putBucketVersioning(
+                    put -> put.bucket(URI.create(store.location()).getHost())
+                            .versioningConfiguration(config -> config.status(BucketVersioningStatus.ENABLED)));
             Ledger ledger = Ledger.embedded(store, resources.resources());
             Table table = ledger.create("t", TableFixture.DEFINITION);
             TableFixture.commit(table, Edit.add("taken", 1), true, CommitOptions.NONE);

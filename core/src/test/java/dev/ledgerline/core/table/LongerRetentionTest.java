@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.store.MemoryStore;
@@ -48,6 +49,23 @@ class LongerRetentionTest {
         assertRefused(ErrorCode.VERSION_EXPIRED, () -> restored.table().restore(1, CommitOptions.NONE));
         cluster.clock.advance(Duration.ofHours(2));
         assertThat(restored.files(At.version(2))).isEmpty();
+    }
+
+    @Test
+    @KnownBug("vacuumed-versions-are-planned-after-a-set-back")
+    void aMergeThatWasOpenAtThePointRevivesNoVacuumedVersion() {
+        node.append(1);
+        String merge = node.table().merges().open(MergeRequest.of(null, 1)).id();
+        node.commit(Edit.remove("file-1"));
+        MemoryStore point = cluster.store.objects().copy();
+        node.table().merges().abandon(merge);
+        cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));
+        node.table().vacuum().run(false, path -> {});
+        Cluster.Node restored = setBackTo(point);
+
+        restored.table().alter(LONGER);
+
+        assertRefused(ErrorCode.VERSION_EXPIRED, () -> restored.files(At.version(1)));
     }
 
     @Test
