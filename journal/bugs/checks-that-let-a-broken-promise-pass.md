@@ -11,7 +11,7 @@ the retention. The build ran neither S3 nor partitions. Four checks had been loo
 **Cause.** The rules were written to pass on a slow machine, and excused more than slowness.
 
 **Fix.** A command that never ends, or a wait of 30 s, breaks a promise of its own, which fails the build. A conflict
-needs a rival rewrite or a backdated note, and `busy` or an unknown outcome needs a minute of trying or the loss of all
+needs a rival rewrite or a backdated note, and `busy` or an unknown outcome needs a minute of trying that met a fault, or the loss of all
 coordinators. A version must expire within the two seconds that the promises allow. The build also runs the check on
 MinIO with partitions, where it may make a network namespace. Of the loosened checks: a repeated opening of a merge must
 answer with the first attempt's merge, so it cannot be the newest, but it now counts only from an attempt that was not

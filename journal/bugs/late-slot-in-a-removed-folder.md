@@ -15,7 +15,7 @@ where it looked like proof of a hole. Followers compared the log's first slot on
 once the log reaches it. The writer [looks behind its slot](holes-that-are-seen-late.md) and answers `outcome_unknown`. In a directory, every
 probe reads slot 0.
 
-**Test.** `RemovedFolderTest`. Its `aSlotThatLandsBeforeTheNameIsUsedAgainStopsNoCreate` is expected to fail.
+**Test.** `RemovedFolderTest`. Its `aSlotThatLandsBeforeTheNameIsUsedAgainStopsNoCreate` and `norDoesOneOnARemoteStoreThatHasJustProbed` are expected to fail.
 
 **Cost.** 17 bytes in each such object. They follow the CBOR body, where release 0.2.0 does not look, so the format stays 2 and a rollback
 works. One more read for each new floor, and in a directory for each probe. A stray slot costs one takeover, after which takeovers in a

@@ -188,8 +188,9 @@ class RowRulesTest {
     @ValueSource(ints = {5, 6})
     void onlyALongOrTotalOutageExcusesADelayOrADoubt(int status) {
         events.add(failure(Verb.MERGE, 60_000_000, status, ""));
-        assertThat(broken()).isEmpty();
+        assertThat(broken()).containsExactly(Promise.SOUND);
         events.add(new Fault(time, time + 1, "kill", "a", false));
+        assertThat(broken()).isEmpty();
         events.add(failure(Verb.MERGE, 10, status, ""));
         assertThat(broken()).containsExactly(Promise.SOUND);
         events.add(new Fault(time, time + 1, "kill", "all", true));

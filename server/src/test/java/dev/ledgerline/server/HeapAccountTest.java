@@ -168,9 +168,10 @@ class HeapAccountTest {
         Runnable follow = () -> stalled.add(served.connect().begin("GET " + TABLE + "/changes?from=0&wait=60"));
         // Few at a time: of a burst, the lane of reads may refuse so many that the rest cannot fill the route.
         Served.await("the route is full", () -> {
-            IntStream.range(0, 25).forEach(i -> follow.run());
+            IntStream.range(stalled.size(), waiters).limit(25).forEach(i -> follow.run());
             awaitIdleReads();
-            return served.get(TABLE + "/changes?from=0").body().contains("such requests are in flight");
+            Reply reply = served.get(TABLE + "/changes?from=0");
+            return reply.status() == 503 && reply.body().contains("such requests are in flight");
         });
         IntStream.range(stalled.size(), waiters).forEach(i -> follow.run());
         assertAccounted();

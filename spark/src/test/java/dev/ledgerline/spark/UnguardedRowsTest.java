@@ -2,12 +2,17 @@ package dev.ledgerline.spark;
 
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.assertConflict;
+import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.mergeOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static dev.ledgerline.spark.UntracedRowsTest.overwrite;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
+import dev.ledgerline.spark.UntracedRowsTest.Trip;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -46,6 +51,52 @@ class UnguardedRowsTest extends OnSpark {
 
         assertConflict(() ->
                 overwrite(table, spark.createDataFrame(old, spark.table(table).schema())));
+    }
+
+    @Test
+    @KnownBug(BUG)
+    void aDeleteOfWhatCollectedRowsLackLosesNoAppend() throws Exception {
+        String table = newTable();
+        Trip.LIST.of(spark.table(table).filter("id <> 7")).createOrReplaceTempView("kept");
+
+        appendOutside(table, 4, "d");
+        runUnlessItConflicts("DELETE FROM " + table + " WHERE id NOT IN (SELECT id FROM kept)");
+
+        assertThat(ids(table)).contains(4);
+    }
+
+    @Test
+    @KnownBug(BUG)
+    void aMergeThatOnlyInsertsCollectedRowsUndoesNoDelete() throws Exception {
+        String table = newTable();
+        Trip.LIST.of(spark.table(table)).createOrReplaceTempView("kept");
+
+        product.output("delete", table.substring("ledger.".length()), "--where", "id = 3");
+        runUnlessItConflicts("MERGE INTO " + table + " t USING kept s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *");
+
+        assertThat(ids(table)).doesNotContain(3);
+    }
+
+    @Test
+    @KnownBug("spark-checkpoint-merge-deleted-appends")
+    void aDeleteOfWhatACheckpointCountsAsZeroLosesNoAppend() throws Exception {
+        String table = newTable();
+        spark.table(table).filter("id <> 7").localCheckpoint().createOrReplaceTempView("kept");
+
+        appendOutside(table, 4, "d");
+        runUnlessItConflicts("DELETE FROM " + table + " t WHERE (SELECT count(*) FROM kept k WHERE k.id = t.id) = 0");
+
+        assertThat(ids(table)).contains(4);
+    }
+
+    private static void runUnlessItConflicts(String statement) {
+        try {
+            sql(statement);
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.CONFLICT) {
+                throw e;
+            }
+        }
     }
 
     @Test

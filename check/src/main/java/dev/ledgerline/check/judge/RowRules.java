@@ -200,10 +200,10 @@ final class RowRules {
 
     /** The loss of one coordinator is no cause, since a command goes on to the next. */
     private boolean couldNotBeServed(Command command) {
-        return command.end() - command.start() >= PATIENCE_MICROS
-                || history.all(Fault.class).stream()
-                        .anyMatch(fault ->
-                                fault.total() && fault.start() <= command.end() && fault.end() >= command.start());
+        boolean keptTrying = command.end() - command.start() >= PATIENCE_MICROS;
+        return history.all(Fault.class).stream()
+                .filter(fault -> fault.start() <= command.end() && fault.end() >= command.start())
+                .anyMatch(fault -> fault.total() || keptTrying);
     }
 
     private boolean metExpiredVersion(Command command) {

@@ -40,6 +40,7 @@ public final class FaultyStore implements Store {
         final List<Runnable> lateWrites = new ArrayList<>();
         final Map<String, OptionalLong> dates = new HashMap<>();
         volatile int powerCuts;
+        volatile boolean aimsDeletes;
         volatile Supplier<OptionalLong> clock = OptionalLong::empty;
 
         Disk(MemoryStore objects) {
@@ -261,8 +262,16 @@ public final class FaultyStore implements Store {
         return delete(names, name -> true);
     }
 
+    /** From now on an aimed delete spares the next object of its name. A store need not, so by default it does not. */
+    public void aimDeletes() {
+        disk.aimsDeletes = true;
+    }
+
     @Override
     public Deletion aimAt(List<String> names) {
+        if (!disk.aimsDeletes) {
+            return Store.super.aimAt(names);
+        }
         Map<String, Object> aimed = new HashMap<>();
         names.forEach(name -> aimed.put(name, disk.objects.identityOf(name)));
         return () -> delete(names, name -> Objects.equals(aimed.get(name), disk.objects.identityOf(name)));

@@ -3,11 +3,13 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.TableLog;
@@ -162,6 +164,21 @@ class RemovedFolderTest {
     }
 
     @Test
+    @KnownBug("late-slot-in-a-removed-folder")
+    void norDoesOneOnARemoteStoreThatHasJustProbed() {
+        Node sequencer = cluster.startRemote("a");
+        fill(sequencer, 5);
+        Node follower = cluster.startRemote("b");
+        // The sequencer would tell it of the drop.
+        follower.feedLink = delivery -> new byte[0];
+        follower.version();
+        sequencer.table().drop();
+        cluster.store.objects().delete(cluster.objects(""));
+
+        assertThatThrownBy(follower::version).isInstanceOf(LedgerlineException.class);
+    }
+
+    @Test
     void aLogThatBeginsDuringALookIsNotTakenForRemoved() {
         for (int skipped = 0; ; skipped++) {
             String name = "new" + skipped;
@@ -265,6 +282,7 @@ class RemovedFolderTest {
 
     @Test
     void norDoesADeleteThatWasHeldUp() {
+        cluster.store.aimDeletes();
         assertSweepSparesTheNextTable(Kind.DELETE.of("log/"));
     }
 
