@@ -7,6 +7,7 @@ import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.s3.Bucket.Deleted;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -39,6 +40,9 @@ final class Deletions {
     private static final Pattern REFUSED_STEP = Pattern.compile("(?U)(?<=^|[/\\\\])\\s*\\.\\.?\\s*($|[/\\\\])");
 
     private record Version(String key, String id, boolean isLatest) {}
+
+    /** @param cut the keys at which a page ended, perhaps amid their versions */
+    private record Listing(List<Version> versions, Set<String> cut) {}
 
     private final Bucket bucket;
     private volatile boolean isVersioned;
@@ -148,10 +152,12 @@ final class Deletions {
         }
     }
 
-    /** MinIO can end a listing early that starts in mid-folder, so a key that was not listed is asked for again. */
+    /** MinIO can end a listing early that starts in mid-folder, so a key that was not listed, or was cut, is asked for again. */
     private List<Version> versionsOf(List<String> keys) {
         NavigableSet<String> wanted = inOrder(keys);
-        List<Version> versions = list(wanted, commonPrefix(wanted.first(), wanted.last()), justBefore(wanted.first()));
+        Listing listing = list(wanted, commonPrefix(wanted.first(), wanted.last()), justBefore(wanted.first()));
+        List<Version> versions = new ArrayList<>(listing.versions);
+        versions.removeIf(version -> listing.cut.contains(version.key));
         versions.forEach(version -> wanted.remove(version.key));
         versions.addAll(listByPrefix(List.copyOf(wanted)));
         return versions;
@@ -184,7 +190,7 @@ final class Deletions {
     }
 
     private List<Version> listAlone(String key) {
-        return ifPossible(() -> list(inOrder(List.of(key)), key, "")).orElse(List.of());
+        return ifPossible(() -> list(inOrder(List.of(key)), key, "").versions).orElse(List.of());
     }
 
     /** Empty if the server says that no object can have such a name. */
@@ -206,8 +212,9 @@ final class Deletions {
     }
 
     /** Lists from just before each key that no earlier page has reached. */
-    private List<Version> list(NavigableSet<String> wanted, String prefix, String startAfter) {
-        List<Version> versions = new ArrayList<>();
+    private Listing list(NavigableSet<String> wanted, String prefix, String startAfter) {
+        Listing listing = new Listing(new ArrayList<>(), new HashSet<>());
+        String reached = startAfter;
         String afterKey = startAfter;
         String afterId = null;
         int pageSize = LISTED_PER_WANTED;
@@ -216,12 +223,16 @@ final class Deletions {
             List<Version> found = versionsIn(page)
                     .filter(version -> wanted.contains(version.key))
                     .toList();
-            versions.addAll(found);
-            String next = page.isTruncated() ? wanted.ceiling(page.nextKeyMarker()) : null;
+            listing.versions.addAll(found);
+            // MinIO's marker is no key: it sorts after the one at which the page ended.
+            reached = versionsIn(page).map(Version::key).max(Names.ORDER).orElse(reached);
+            String next = page.isTruncated() ? wanted.ceiling(reached) : null;
             if (next == null) {
-                return versions;
+                return listing;
             }
-            boolean skips = Names.ORDER.compare(justBefore(next), page.nextKeyMarker()) > 0;
+            listing.cut.add(reached);
+            boolean skips = Names.ORDER.compare(justBefore(next), reached) > 0;
+            reached = skips ? justBefore(next) : reached;
             afterKey = skips ? justBefore(next) : page.nextKeyMarker();
             afterId = skips ? null : page.nextVersionIdMarker();
             pageSize = Math.min(Bucket.MOST_KEYS, LISTED_PER_WANTED * Math.max(1, found.size()));

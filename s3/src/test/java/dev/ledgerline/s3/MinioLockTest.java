@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** Runs a real MinIO, if one is on the PATH. */
@@ -101,6 +102,26 @@ class MinioLockTest {
     @KnownBug("cleanup-in-a-folder-that-is-being-removed")
     void anAimedDeleteSparesTheNextFolderWithoutVersioning() {
         AimedDeletes.assertTheNextFolderIsSpared(store);
+    }
+
+    @Test
+    void aDeleteTakesEveryVersionOfAKeyAmidWhichAPageEnds() {
+        try (S3Client client = clientAt(port)) {
+            client.createBucket(create -> create.bucket("paged"));
+            client.putBucketVersioning(
+                    put -> put.bucket("paged").versioningConfiguration(config -> config.status("Enabled")));
+            Store versioned = S3StoreProvider.open("s3://paged/store", client);
+            for (List<String> names : List.of(List.of("alone.x"), List.of("d/a.x", "d/b.x", "d/c.x", "d/d.x"))) {
+                for (int i = 0; i < 120; i++) {
+                    String key = "store/" + names.get(i % names.size());
+                    client.putObject(put -> put.bucket("paged").key(key), RequestBody.fromString("upload " + i));
+                }
+
+                versioned.delete(names);
+
+                assertThat(client.listObjectVersions(list -> list.bucket("paged")).versions()).isEmpty();
+            }
+        }
     }
 
     @Test

@@ -25,6 +25,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
@@ -75,6 +78,37 @@ class VersionedBucketTest {
                         .filter(name -> !gone.contains(name))
                         .map(name -> "store/" + name)
                         .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void aDeleteTakesEveryVersionOfAKeyAmidWhichAPageEnds(int keys) {
+        List<String> names = IntStream.range(0, keys).mapToObj(i -> "d/" + i + ".x").toList();
+        names.forEach(name -> storeVersions(name, 120 / keys));
+
+        store.delete(names);
+
+        assertThat(versions()).isEmpty();
+    }
+
+    @Test
+    void aKeyIsDeletedWholeIfTheListingEndsEarlyAmidItsVersions() {
+        store.create("first");
+        store.delete(List.of("first"));
+        storeVersions("file", 120);
+        relay.script(
+                PASS,
+                FaultyRelay.answer(200, "<ListVersionsResult><IsTruncated>false</IsTruncated></ListVersionsResult>"));
+
+        store.delete(List.of("file"));
+
+        assertThat(versions()).isEmpty();
+    }
+
+    private void storeVersions(String name, int count) {
+        for (int i = 0; i < count; i++) {
+            client.putObject(put -> put.bucket(bucket).key("store/" + name), RequestBody.fromString("upload " + i));
+        }
     }
 
     @Test
