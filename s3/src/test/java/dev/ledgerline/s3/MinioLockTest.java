@@ -119,7 +119,9 @@ class MinioLockTest {
 
                 versioned.delete(names);
 
-                assertThat(client.listObjectVersions(list -> list.bucket("paged")).versions()).isEmpty();
+                assertThat(client.listObjectVersions(list -> list.bucket("paged"))
+                                .versions())
+                        .isEmpty();
             }
         }
     }

@@ -83,7 +83,8 @@ class VersionedBucketTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 40})
     void aDeleteTakesEveryVersionOfAKeyAmidWhichAPageEnds(int keys) {
-        List<String> names = IntStream.range(0, keys).mapToObj(i -> "d/" + i + ".x").toList();
+        List<String> names =
+                IntStream.range(0, keys).mapToObj(i -> "d/" + i + ".x").toList();
         names.forEach(name -> storeVersions(name, 120 / keys));
 
         store.delete(names);

@@ -26,7 +26,11 @@ public record ClaimCopies(Storage storage) {
     private static final String SUFFIX = "-copy";
     private static final int PIECE_BYTES = 256 << 10;
 
-    /** Copies what has no copy yet, and returns the tombstones that are lost. The next vacuum makes up for a failure. */
+    /**
+     * Copies what has no copy of its size, and returns the tombstones that are lost. The next vacuum makes up for a failure.
+     *
+     * @throws CorruptException for the caller to {@link #mend}
+     */
     public List<Claim> keep(TableState state) {
         List<Claim> lost = new ArrayList<>();
         for (Claim claim : state.layout().claims()) {
@@ -34,7 +38,12 @@ public record ClaimCopies(Storage storage) {
             try {
                 for (String name : lacking) {
                     storage.runs().verifyObject(claim.ref(), name, name);
-                    copy(name, name + SUFFIX);
+                    if (hasDamagedCopy(claim, name)) {
+                        storage.store().delete(List.of(name + SUFFIX));
+                    }
+                    if (storage.store().size(name + SUFFIX) < 0) {
+                        copy(name, name + SUFFIX);
+                    }
                 }
             } catch (CorruptException e) {
                 if (!isLostTombstone(claim, e)) {
@@ -53,11 +62,29 @@ public record ClaimCopies(Storage storage) {
         List<String> names = run.objectNames();
         Set<String> lacking = ConcurrentHashMap.newKeySet();
         storage.resources().cores().forEachBlocking(names.size(), i -> {
-            if (storage.store().size(names.get(i) + SUFFIX) < 0) {
+            long size = storage.store().size(names.get(i) + SUFFIX);
+            if (size < 0 || size != storage.store().size(names.get(i))) {
                 lacking.add(names.get(i));
             }
         });
         return names.stream().filter(lacking::contains).toList();
+    }
+
+    /** Reads the second copies of {@code claim}, and describes the damaged ones of sound objects. One may not be made yet. */
+    public List<String> problems(Claim claim) {
+        return claim.ref().objectNames().stream()
+                .filter(name -> hasDamagedCopy(claim, name) && isSound(claim, name, name))
+                .map(name -> "The second copy " + name + SUFFIX
+                        + " is damaged, and the first is sound. Delete the second and run vacuum, which makes it anew.")
+                .toList();
+    }
+
+    /** It looks twice, since cleanup may take the copy while it is read. */
+    private boolean hasDamagedCopy(Claim claim, String name) {
+        String copy = name + SUFFIX;
+        return storage.store().size(copy) >= 0
+                && !isSound(claim, name, copy)
+                && storage.store().size(copy) >= 0;
     }
 
     /** Whether {@code damage} is to {@code claim}, and that is a tombstone which no copy can mend. */

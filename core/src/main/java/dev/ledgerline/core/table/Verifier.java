@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionDigest;
 import dev.ledgerline.core.action.RowSteps;
+import dev.ledgerline.core.commit.ClaimCopies;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.replay.Roots;
@@ -78,6 +79,10 @@ final class Verifier {
 
     private VerifyReport run(TableState head, long startSlot) {
         found.layout(head.layout());
+        ClaimCopies copies = new ClaimCopies(storage);
+        head.layout()
+                .claims()
+                .forEach(claim -> found.check(() -> copies.problems(claim).forEach(found::report)));
         found.roots(head, startSlot);
         head.merges().forEach(found::merge);
         AtomicBoolean hasLostSlot = new AtomicBoolean();

@@ -16,6 +16,7 @@ import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.io.ByteArrayInputStream;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What vacuum's memory of deleted files costs, and what it refuses. */
@@ -117,6 +119,37 @@ class TombstonesTest {
 
         assertCannotAdd("dead-1");
         node.send(Edit.add("dead-1-never-stored", 1), CommitOptions.NONE);
+        assertThat(node.table().verify().problems()).isEmpty();
+    }
+
+    @Test
+    void verifyNamesADamagedSecondCopyAndItsRemedyWorks() {
+        addRemoveAndVacuum("dead-", 3);
+        String copy = tombstones().get(0).objectNames().get(0) + "-copy";
+        String stored = "t/_ledgerline/" + copy;
+        int size = (int) cluster.store.size(stored);
+        cluster.store.delete(List.of(stored));
+        cluster.store.create(stored, ByteBuffer.allocate(size));
+
+        assertThat(node.table().verify().problems()).singleElement().asString().contains(copy, "run vacuum");
+
+        cluster.store.delete(List.of(stored));
+        vacuum();
+        assertThat(cluster.store.size(stored)).isEqualTo(size);
+        assertThat(node.table().verify().problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,''", "false,''", "true,-copy", "false,-copy"})
+    void vacuumRenewsEitherCopyThatIsLostOrCutShort(boolean isLost, String suffix) {
+        addRemoveAndVacuum("dead-", 3);
+        String name = "t/_ledgerline/" + tombstones().get(0).objectNames().get(0) + suffix;
+        byte[] sound = cluster.store.read(name);
+        damage(isLost, suffix);
+
+        vacuum();
+
+        assertThat(cluster.store.read(name)).isEqualTo(sound);
         assertThat(node.table().verify().problems()).isEmpty();
     }
 
