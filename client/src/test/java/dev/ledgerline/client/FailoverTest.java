@@ -1,6 +1,7 @@
 package dev.ledgerline.client;
 
 import static dev.ledgerline.client.FakeCoordinator.never;
+import static dev.ledgerline.client.FakeCoordinator.problem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,6 +58,46 @@ class FailoverTest extends Fakes {
         assertThat(both[home].received)
                 .filteredOn(request -> request.method().equals("POST"))
                 .hasSize(1);
+    }
+
+    /** The clock stops short of the 10 s for which a coordinator with no alternative is waited for. */
+    @Test
+    void aCallerAtAFrozenCoordinatorFindsOneThatHasComeBackUnnoticed() throws Exception {
+        FakeCoordinator frozen = answering(version(0));
+        frozen.frozen = true;
+        FakeCoordinator back =
+                coordinator(request -> request.method().equals("GET") ? problem(ErrorCode.BUSY) : version(1));
+        SteppedTransport time = new SteppedTransport(frozen.url() + "," + back.url());
+        time.markDown(1);
+        try (LedgerlineClient client = new LedgerlineClient(time.transport)) {
+            FutureTask<Long> checkpoint =
+                    new FutureTask<>(() -> client.table("t").withId("first").checkpoint(true));
+            new Thread(checkpoint).start();
+            while (frozen.received.isEmpty() || back.received.isEmpty()) {
+                Thread.sleep(1);
+            }
+            for (int step = 0; step < 18 && !checkpoint.isDone(); step++) {
+                time.pass(Duration.ofMillis(500));
+                Thread.sleep(20L * step * step);
+            }
+
+            assertThat(checkpoint.get(10, TimeUnit.SECONDS)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aCorruptTableDoesNotKeepACoordinatorAvoided() throws Exception {
+        FakeCoordinator back =
+                coordinator(request -> request.method().equals("GET") ? problem(ErrorCode.CORRUPT) : version(2));
+        SteppedTransport time = new SteppedTransport(answering(version(1)).url() + "," + back.url());
+        time.markDown(1);
+        try (LedgerlineClient client = new LedgerlineClient(time.transport)) {
+            TableClient sound = client.table("sound").withId("first");
+            TableClient unused = client.table("corrupt");
+
+            assertThat(LongStream.generate(() -> sound.commit(ONE_FILE)).anyMatch(version -> version == 2))
+                    .isTrue();
+        }
     }
 
     @Test

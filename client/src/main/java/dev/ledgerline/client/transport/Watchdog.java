@@ -1,5 +1,6 @@
 package dev.ledgerline.client.transport;
 
+import dev.ledgerline.api.ErrorCode;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * Rescues callers from coordinators that are frozen, cut off or slow. Requests have no time limit of their own, since a
@@ -30,6 +32,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *   <li>An avoided coordinator is trusted again once it answers a real read promptly, so no caller is the test.
  *       There is at most one such read for each attempt of a caller's: thousands of mostly idle clients would otherwise
  *       keep a cluster overloaded with their tests alone.
+ *   <li>While a caller waits at a silent coordinator and all others are down, those are asked for {@code /health}.
  * </ul>
  */
 final class Watchdog implements AutoCloseable {
@@ -100,16 +103,37 @@ final class Watchdog implements AutoCloseable {
         }
         for (Endpoint endpoint : endpoints.inUse()) {
             if (endpoint.nowNanos() - endpoint.lastHeardNanos() > PULSE_NANOS && !probes.containsKey(endpoint)) {
-                probe(endpoint, HEALTH);
+                probe(endpoint, HEALTH, prompt -> {});
             }
         }
+        all.stream().filter(this::strandsCallers).forEach(this::seekAlternativeTo);
         for (int step = 1; step <= all.size(); step++) {
             int next = (lastTested + step) % all.size();
             Endpoint endpoint = all.get(next);
             if (endpoint.deservesAnotherChance() && !probes.containsKey(endpoint) && endpoints.takeUse()) {
                 lastTested = next;
-                probe(endpoint, Request.read("GET", fitnessPath));
+                probe(
+                        endpoint,
+                        Request.read("GET", fitnessPath),
+                        prompt -> endpoint.regardAs(prompt ? Standing.TRUSTED : Standing.SLOW));
                 return;
+            }
+        }
+    }
+
+    private boolean strandsCallers(Endpoint endpoint) {
+        Attempt probe = probes.get(endpoint);
+        return probe != null
+                && endpoint.nowNanos() - probe.startedNanos() > QUIET_NANOS
+                && endpoint.hasCallers()
+                && endpoints.alternativeTo(Set.of(endpoint)) == null;
+    }
+
+    /** Any that answers is better than a silent one, though it has yet to earn trust. */
+    private void seekAlternativeTo(Endpoint silent) {
+        for (Endpoint other : endpoints.all()) {
+            if (!other.equals(silent) && other.deservesAnotherChance() && !probes.containsKey(other)) {
+                probe(other, HEALTH, prompt -> other.regardAs(Standing.SLOW));
             }
         }
     }
@@ -129,7 +153,7 @@ final class Watchdog implements AutoCloseable {
         if (probe != null) {
             expire(probe, now);
         } else if (longestWait > QUIET_NANOS && now - endpoint.lastHeardNanos() > quietAfter(longestWait)) {
-            probe(endpoint, HEALTH);
+            probe(endpoint, HEALTH, prompt -> {});
         }
     }
 
@@ -169,32 +193,40 @@ final class Watchdog implements AutoCloseable {
         return isKnownToHelp || race.hedging().tryPay(other.nowNanos() - first.startedNanos());
     }
 
-    private void probe(Endpoint endpoint, Request request) {
+    /** @param onAnswer is told whether the answer was prompt */
+    private void probe(Endpoint endpoint, Request request, Consumer<Boolean> onAnswer) {
         Attempt probe = new Attempt(endpoint, request, null);
-        boolean liveness = request.equals(HEALTH);
         probes.put(endpoint, probe);
-        help(() -> await(probe, liveness), () -> probes.remove(endpoint));
+        help(() -> await(probe, onAnswer), () -> probes.remove(endpoint));
     }
 
-    private void await(Attempt probe, boolean liveness) {
+    private void await(Attempt probe, Consumer<Boolean> onAnswer) {
         Endpoint endpoint = probe.endpoint();
         try (Response reply = probe.run()) {
-            reply.body().readAllBytes();
-            boolean prompt = endpoint.nowNanos() - probe.startedNanos() < PROBE_NANOS / 2;
-            if (reply.status() >= 500) {
+            if (showsFailure(reply)) {
                 markDown(endpoint);
-            } else if (!liveness) {
-                endpoint.regardAs(prompt ? Standing.TRUSTED : Standing.SLOW);
+            } else {
+                onAnswer.accept(endpoint.nowNanos() - probe.startedNanos() < PROBE_NANOS / 2);
             }
         } catch (IOException e) {
             // A refusal aborts nothing: a coordinator that is shutting down still finishes what it has.
             if (!probe.mayHaveMetAnOldConnection()) {
                 markDown(endpoint);
             }
-            if (liveness && e instanceof SocketTimeoutException) {
+            if (probe.isFor(HEALTH) && e instanceof SocketTimeoutException) {
                 giveUpIfSilent(probe, endpoint.nowNanos());
             }
         }
+    }
+
+    /** Reads the reply. To find a table corrupt, a coordinator must have reached the store. */
+    private static boolean showsFailure(Response reply) throws IOException {
+        if (reply.status() < 500) {
+            reply.body().readAllBytes();
+            return false;
+        }
+        Refusal refusal = Refusal.of(reply, false);
+        return refusal == null || refusal.code() != ErrorCode.CORRUPT;
     }
 
     private void expire(Attempt probe, long now) {

@@ -18,6 +18,15 @@ public final class SteppedTransport {
         transport = new Transport(settings, endpoints);
     }
 
+    /** As if the coordinator had just refused a connection. */
+    public void markDown(int coordinator) {
+        endpoints.all().get(coordinator).avoid(Standing.DOWN, Duration.ZERO);
+    }
+
+    public void pass(Duration time) {
+        nanos.addAndGet(time.toNanos());
+    }
+
     /** Lets a second pass, and waits until the client has heard from each coordinator that has one of its requests. */
     public void passOneSecond() throws InterruptedException {
         long now = nanos.addAndGet(Duration.ofSeconds(1).toNanos());
