@@ -93,6 +93,7 @@ public final class Committer {
         private final long inlineBytes;
         private final CommitOptions options;
         private final KeySearch key;
+        private final KeyAbsence absence;
         private final LastingRefusal refusal;
         private final Resolution resolution;
         private final VacuumCheck vacuumed;
@@ -113,6 +114,7 @@ public final class Committer {
             this.inlineBytes = change.inlineBytes();
             this.options = request.options();
             this.key = new KeySearch(table.storage(), request.key());
+            this.absence = new KeyAbsence(table, request);
             this.refusal = new LastingRefusal(table.storage(), request);
             this.resolution = new Resolution(table.storage(), change);
             this.vacuumed = new VacuumCheck(table, change.adds(), resolution.adds());
@@ -158,6 +160,7 @@ public final class Committer {
             if (isDecided(recent) || isStale(recent)) {
                 return;
             }
+            absence.noteIn(recent);
             checkpointer.relieve(inlineBytes);
             TableState state = resolution.paths() <= FEW_PATHS
                     ? table.storage().resources().cores().inTurn(this::lookUp)
@@ -228,7 +231,7 @@ public final class Committer {
                 result = request.resultFrom(earlier);
                 return List.of();
             }
-            table.sequencer().requireKeysKeptSince(request.checkedSlot());
+            absence.requireCertain();
             long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
             if (request.columns() != null
                     && request.columns() != draft.definition().schema().size()) {

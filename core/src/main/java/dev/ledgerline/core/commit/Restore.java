@@ -35,6 +35,7 @@ final class Restore implements Proposal {
     private final CommitRequest request;
     private final long restored;
     private final KeySearch key;
+    private final KeyAbsence absence;
     private final LastingRefusal refusal;
     private final LostFiles lostFiles;
 
@@ -56,6 +57,7 @@ final class Restore implements Proposal {
         this.request = request;
         this.restored = restored;
         this.key = new KeySearch(table.storage(), request.key());
+        this.absence = new KeyAbsence(table, request);
         this.refusal = new LastingRefusal(table.storage(), request);
         this.lostFiles = new LostFiles(table);
     }
@@ -79,6 +81,7 @@ final class Restore implements Proposal {
         if (isDecided(recent)) {
             return;
         }
+        absence.noteIn(recent);
         if (undo == null) {
             if (hasExpired(recent)) {
                 return;
@@ -155,7 +158,7 @@ final class Restore implements Proposal {
             version = request.resultFrom(earlier).version();
             return List.of();
         }
-        table.sequencer().requireKeysKeptSince(request.checkedSlot());
+        absence.requireCertain();
         long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
         return refusal.decide(draft, timeMillis, () -> List.of(commitAfter(draft, timeMillis)));
     }

@@ -1,13 +1,16 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The next slot, as proposals are decided on it one after another. Not thread-safe. */
 final class Draft {
@@ -22,7 +25,7 @@ final class Draft {
     private final List<Entry> entries = new ArrayList<>();
     private TableState state;
     private long bytes;
-    private boolean forgetsKeys;
+    private @Nullable Forgetting forgetting;
 
     Draft(Transitions transitions, TableState base) {
         this.transitions = transitions;
@@ -34,7 +37,7 @@ final class Draft {
     boolean isFull() {
         return tickets.size() >= MAX_PROPOSALS
                 || bytes >= MAX_BYTES
-                || forgetsKeys
+                || forgetting != null
                 || state.sequencer() == null
                 || state.exists() != base.exists()
                 || (state.version() != base.version()
@@ -58,17 +61,29 @@ final class Draft {
                 next = transitions.apply(next, entry);
             }
             Envelope.requireReadable(FRAME_BYTES + nextBytes);
+            if (decided.stream().anyMatch(Draft::forgetsKeys)) {
+                forgetting = new Forgetting(next.slot(), state.id(), newestKeyMissingFrom(next));
+            }
             bytes = nextBytes;
             entries.addAll(decided);
-            forgetsKeys |= decided.stream().anyMatch(Draft::forgetsKeys);
             state = next;
         } catch (RuntimeException e) {
             ticket.failure = e;
         }
     }
 
-    boolean forgetsKeys() {
-        return forgetsKeys;
+    @Nullable
+    Forgetting forgetting() {
+        return forgetting;
+    }
+
+    private long newestKeyMissingFrom(TableState next) {
+        List<RunId> kept = DatedRun.ids(next.layout().keys());
+        return state.layout().keys().stream()
+                .filter(run -> !kept.contains(run.id()))
+                .mapToLong(DatedRun::newestVersion)
+                .max()
+                .orElse(state.version());
     }
 
     private static boolean forgetsKeys(Entry entry) {

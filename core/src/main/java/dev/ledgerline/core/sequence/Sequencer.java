@@ -54,7 +54,7 @@ public final class Sequencer {
     private long lastSent;
     private long lastConfirmed;
     private long usualWriteNanos;
-    private long lastToForgetKeys = -1;
+    private Forgetting forgetting = Forgetting.NONE;
 
     /** @param lastFence the slot that the takeover ended with */
     Sequencer(Storage storage, Log log, Head head, Leadership leadership, Entry.Fence fence, long lastFence) {
@@ -100,9 +100,14 @@ public final class Sequencer {
      * checked again, if keys were forgotten after {@code checkedSlot}. That must be a slot of this term, or null.
      */
     public synchronized void requireKeysKeptSince(@Nullable Long checkedSlot) {
-        if (checkedSlot != null && lastToForgetKeys > checkedSlot) {
+        if (checkedSlot != null && forgetting.slot() > checkedSlot) {
             throw new NotSequencerException();
         }
+    }
+
+    /** In this term, with the slots in flight. */
+    public synchronized Forgetting forgetting() {
+        return forgetting;
     }
 
     RecentSlots recent() {
@@ -308,8 +313,9 @@ public final class Sequencer {
                             "The store has not confirmed an earlier write. Nothing was written. Try again.")));
             return null;
         }
-        if (draft.forgetsKeys()) {
-            lastToForgetKeys = draft.result().slot();
+        Forgetting more = draft.forgetting();
+        if (more != null) {
+            forgetting = more.after(forgetting);
         }
         Flight flight = new Flight(draft, term(), lastConfirmed, log, footing, platform);
         flights.add(flight);

@@ -22,11 +22,13 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.Identity;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -202,6 +204,37 @@ class OneOutcomeTest {
 
         Table young = follower.table().forRequestOfAge(Duration.ZERO);
         assertThat(TableFixture.commit(young, Edit.add("b", 1), true, KEYED)).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestoreIsWorkedOutOnceThoughOlderKeysAreForgottenMeanwhile(boolean forwarded) {
+        sequencer.table().checkpoint(false);
+        cluster.clock.advance(Cluster.DEFINITION.keyRetention().minusMinutes(1));
+        sequencer.append(2);
+        Table young = (forwarded ? follower : sequencer).table().forRequestOfAge(Duration.ZERO);
+        follower.assertCurrent();
+        AtomicBoolean redone = new AtomicBoolean();
+        sequencer.pauseAt(Kind.CREATE.of("runs/"), () -> {
+            cluster.clock.advance(Duration.ofMinutes(2));
+            sequencer.ledger.compactDue(Compactor.Size.SMALL);
+            sequencer.pauseAt(Kind.CREATE.of("runs/"), () -> redone.set(true));
+        });
+
+        assertThat(young.restore(3, KEYED)).isEqualTo(5);
+
+        assertThat(sequencer.table().log().head().peek().layout().keys()).noneMatch(keys -> keys.newestVersion() <= 2);
+        assertThat(redone).isFalse();
+        assertThat(young.restore(3, KEYED)).isEqualTo(5);
+    }
+
+    @Test
+    void aRestoreIsRefusedIfItsKeyIsUsedAndForgottenWhileItIsWorkedOut() {
+        Table held = sequencer.table().forRequestOfAge(Duration.ZERO);
+        sequencer.pauseAt(Kind.CREATE.of("runs/"), this::outliveTheKeyOfAFileThatIsRemoved);
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> held.restore(0, KEYED));
+        assertThat(sequencer.version()).isEqualTo(4);
     }
 
     @Test
