@@ -20,22 +20,22 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | 1, a store that loses confirmed slots | A hole is now `corrupt`. Slots lost from the very end cannot be told from slots never written |
 | 2, 6, 8, 10, 11, 14, 15, 17, 24, 29, 30, 34, 35, 36, 37, 38, 39 | Fixed. 11 was shown in a forced race, and on no real file server |
 | 3, one wrong clock; 13, a `write` token's reach | No fix is possible; their files say why |
-| 4 | Fields in arrays and maps: fixed. A new file under a dead name: fixed for commits within a week of the vacuum |
+| 4 | Fixed: fields in arrays and maps, and a new file under a dead name |
 | 5, applied twice | Fixed for the project's clients, and for callers that state when they first sent a write |
 | 7, 33, Iceberg's readers | The header, and NaN partitions of files that hold the column: fixed. Mapped lists: open |
 | 9, false statistics | Bounds without `column_orders`: fixed. A commit opens no file, so only `verify --data` can find false ones |
 | 12 | Spreadsheet dates: refused where the column's name tells. A repeated hour: the Delta log holds no offset. Later columns in Iceberg: fixed |
-| 16, uncounted heap | Fixed, except for the paths that a search has found and the tail that merge tasks and Iceberg pages stream, both by reading |
+| 16, uncounted heap | Fixed, except for the rows that a round of vacuum or the check of a merge's results has found: at most two bytes a path while that step runs, by reading |
 | 18, 26 | Not reproduced |
 | 19, a worker ends without a message | [Seen once more](failover-on-busy-coordinators.md), while it was paused. The cause is not known |
-| 20, 21 | Not tried |
+| 20, 21 | Not reproduced, but tried only on 800,000 files, at 256 MiB with a spill cap of 64 MiB |
 | 22, a fault during a takeover | Fixed: 2.4 to 2.6 s in three runs |
-| 23, starved or cold coordinators | Open. Five causes are gone |
+| 23, starved or cold coordinators | Open. Seven causes are gone |
 | 25, a healthy sequencer is deposed | Three causes are gone. One that is silent for a second is still replaced |
 | 27 | A failure of that form is fixed. That it was the one seen is likely, not proven |
 | 28, deep damage | Fixed for a repeat, and open for the first reply |
 | 31, leaks | Fixed |
-| 32 | A full store with many tables can be freed. A closed table's merges: narrowed. The ballast: open |
+| 32 | A full store with many tables can be freed, and a closed table's merges are found. The ballast: open |
 
 ## The leads
 
@@ -43,16 +43,19 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | --- | --- |
 | A lost delete of a marker; names that overflow a decoder elsewhere; a checked exception in a task's result; another thread's redirect; an ended merge's key after the upgrade; a damaged claim; splits after eight breaks | Fixed |
 | A false `numRecords` with a deletion vector; bounds of 0.0 to -0.0; 16-byte binary strings; a reused physical name | Fixed |
-| A folder that is copied into a running store | Open. A log that is copied in order is the same bytes as a shorter one |
+| A folder that is copied into a running store | Fixed unless the copy stalls, which cannot be told from a restore |
 | A null list of structs in PyIceberg; NaN and -0.0 in Iceberg on Spark | The same happens on their own tables |
 | Two bodies mixed under cut requests; TLS under faults; failover with 400 tables; restores that race row commands; damage to a large table; a full MinIO; an export in several parts | Tried, and held |
 | An open merge's tasks after the upgrade | Not reproduced |
 | A full store whose removed paths have no file; a stale 404 from `renewLease` | Fixed |
 | `verify` on cold S3 with a full spill cap; vacuum on imported roots and of day-old orphans | Tried, and held |
-| The Java client's times; Flink beyond its tests; an hour under faults | Not tried |
-| Failover of 100 tables on MinIO took 5.5 and 11.4 s on an overloaded machine; a deaf follower of two made the sequencer resign, for 2.4 s | Seen, and not looked into |
-| When a tombstone's first copy is lost, each waiting commit restores it again, which stalled commits for 4 to 10 s. By reading, two coordinators that repair at once could delete both copies | Seen, and not fixed. The loss of both was tried for, and not reproduced |
-| Beside 30 slow tables, a healthy table's feed was up to 6.5 s late. PyIceberg fails on a file with an extra column. A valid `INT96` file with a page of 18 MB is refused at 256 MiB | Each seen once, and not looked into |
+| The Java client's times | Held under single faults. A restart followed by a freeze showed a bug |
+| Flink beyond its tests; an hour under faults | Not tried |
+| Failover of 100 tables on MinIO took 5.5 and 11.4 s on an overloaded machine | Not reproduced after the later fixes: 2.7 s twice |
+| A deaf follower of two made the sequencer resign, for 2.4 s | As designed, by reading: it cannot tell whose fault that is |
+| Repairs of a tombstone stalled commits, and could delete both copies | [Fixed](two-repairs-deleted-both-copies.md) |
+| PyIceberg fails on a file with an extra column; a valid `INT96` file with a page of 18 MB is refused at 256 MiB | Reproduced, and open |
+| Beside 30 slow tables, a healthy table's feed was up to 6.5 s late. Under faults on an overloaded machine, a `vacuum` ended in `conflict`. Spark's `mergeInto(…).withSchemaEvolution()` from its own target failed with `COLUMNS_MISMATCH`, writing nothing | Each seen once, and not looked into |
 | The outside check lets an outage, a hung command or an unexplained conflict pass, and tolerates twice the retention | [Mended](checks-that-let-a-broken-promise-pass.md), except that the build does not judge the 3 s |
 
 ## Open, wholly or in part
@@ -66,33 +69,28 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [Hung tables took all of the store's connections](hung-tables-took-all-connections.md) | record/03 |
 | [On MinIO, a sequencer that stops amid a slot's upload stopped its table for 30 s](half-sent-slot-locks-minio.md) | record/04 |
 | [A copy that was held up past `keyRetention` was applied twice](copy-older-than-its-key.md) | record/07 |
-| [A CREATE TABLE AS that fails stops another of the same table](spark-failed-create-stops-its-twin.md) |  |
-| [A Spark UPDATE or DELETE fails on an aggregate that is correlated by an inequality](spark-aggregate-correlated-by-an-inequality.md) |  |
+| [A Spark MERGE or DELETE from a checkpoint of its target deleted later appends](spark-checkpoint-merge-deleted-appends.md) |  |
+| [A Spark UPDATE or DELETE failed on an aggregate that is correlated by an inequality](spark-aggregate-correlated-by-an-inequality.md) |  |
 | [A `write` token can have any file in a table's folder deleted](write-token-can-have-files-deleted.md) |  |
-| [A copy of a table that took the dropped table's place was `corrupt` until a restart](second-copy-of-a-dropped-table.md) |  |
-| [A file that vacuum deleted can be committed over a week later](deleted-file-committed-after-a-week.md) |  |
+| [A backup that replaced a served table's folder got commits behind a hole](replaced-folder-went-unnoticed.md) |  |
 | [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md) |  |
 | [A paused sequencer's slot could land in the log of the next table, if the folder was removed](late-slot-in-a-removed-folder.md) |  |
-| [A row of only nulls does not come back from CSV](csv-row-of-nulls-is-skipped.md) |  |
 | [A table's folder that is copied into a running store can be taken over half copied](half-copied-folder.md) |  |
 | [A writer can take the room that a full store's ballast has made](writers-take-the-ballast.md) |  |
+| [After a set-back, versions whose files vacuum took are still planned](vacuumed-versions-are-planned-after-a-set-back.md) |  |
 | [An I/O error on slot 0 stopped the table](unreadable-first-slot.md) |  |
-| [Appending a copy of a table's file can bring back a dropped column's values](copy-brings-back-a-dropped-column.md) |  |
 | [Cleanup can reach the next table if a dropped table's folder is removed](cleanup-in-a-folder-that-is-being-removed.md) |  |
-| [Every Parquet `append` listed all files of a table with a renamed column](parquet-append-listed-every-file.md) |  |
 | [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md) |  |
 | [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md) |  |
-| [In a versioned bucket, vacuum makes one listing for each absent path](versioned-vacuum-lists-each-absent-path.md) |  |
-| [On a slow store with many busy tables, plans wait 20 s](slow-store-starves-plans.md) |  |
+| [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md) |  |
+| [PyIceberg fails on a file with a column that the table lacks](pyiceberg-extra-column.md) |  |
 | [PyIceberg reads a null list of structs as an empty one](pyiceberg-null-lists.md) |  |
-| [Readers were served a file whose partition column contradicts its committed value](stored-partition-column-contradicts.md) |  |
 | [Roots that a successor owed were left out](roots-owed-by-a-successor.md) |  |
 | [Some stale Spark rows still pass for new ones](spark-stale-rows-that-pass-for-new.md) |  |
-| [Spark refuses to overwrite a binary partition](spark-overwrite-of-a-binary-partition.md) |  |
+| [Spark's `catalog.listTables` fails on a Ledgerline catalog](spark-catalog-lists-no-tables.md) |  |
 | [Two kinds of hole in the log were seen too late](holes-that-are-seen-late.md) |  |
 | [Two stray quotes in a file of tabs can join rows](stray-quotes-between-tabs.md) |  |
 | [With one clock, a wrong one ends retention early](only-clock-is-wrong.md) |  |
-| [Workers miss the merges of a closed table](merges-of-a-closed-table.md) |  |
 
 ## Fixed
 
@@ -106,6 +104,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A Spark append of checkpointed rows conflicted with the job's own delete](spark-append-conflicts-with-own-delete.md) | clients/06 |
 | [An overwrite from the table itself lost appends if its rows went through an RDD or a checkpoint](spark-overwrite-through-an-rdd.md) | clients/06 |
 | [A MERGE in foreachBatch undid an update if the stream was joined with its target](spark-stream-joined-with-its-target.md) | clients/07 |
+| [A Spark job could not put kept rows back if its append also looked at the table](spark-kept-rows-could-not-be-put-back.md) | clients/07 |
 | [A Spark statement did not conflict on what its subquery read of the target](spark-forgot-what-its-subquery-read.md) | clients/07 |
 | [`restore` ignored `withVersion`](restore-dropped-its-condition.md) | clients/08 |
 | [Spark's session settings changed the values that it read and rewrote](spark-session-settings-changed-values.md) | clients/09 |
@@ -215,21 +214,27 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A handle that was made for another table was accepted](handle-of-another-table.md) | stress/13 |
 | [A small follower died of its sequencer's tails](small-follower-held-a-large-tail.md) | stress/14 |
 | [Thirty large schemas killed a small coordinator at every start](many-large-schemas-killed-every-start.md) | stress/15 |
+| [A CREATE TABLE AS that failed stopped another of the same table](spark-failed-create-stops-its-twin.md) |  |
 | [A CREATE TABLE AS without rows succeeded over another statement's rows](spark-create-without-rows-over-anothers.md) |  |
 | [A CSV row that resembled the header was dropped](csv-row-like-header-dropped.md) |  |
 | [A Delta catch-up committed a copy that vacuum had just deleted](import-committed-a-vacuumed-copy.md) |  |
+| [A Delta catch-up was refused after delta-rs had added a column](catch-up-refused-reordered-columns.md) |  |
+| [A Spark MERGE from its own target doubled or deleted appended rows](spark-merge-at-two-versions.md) |  |
 | [A binary literal was refused if a space followed it](binary-literal-before-a-space.md) |  |
 | [A catch-up that replayed the whole Delta log added every file again](whole-replay-adds-every-file-again.md) |  |
 | [A checkpoint that outlived a drop damaged the name's next table](checkpoint-that-outlives-a-drop.md) |  |
 | [A chunked body that was cut after a chunk was committed as far as it came](cut-chunked-body-committed-a-part.md) |  |
 | [A command that may not delete saw a version before coordinators served it](read-only-command-ahead-of-coordinators.md) |  |
 | [A commit landed twice if its coordinator was paused after checking its age](forwarded-copy-outlived-its-key.md) |  |
+| [A commit's found rows, and the tails that tasks stream, were not counted](found-rows-and-shared-tails-were-uncounted.md) |  |
 | [A committed merge opened again after the upgrade from format 1](merge-reopened-after-the-upgrade.md) |  |
 | [A coordinator did not start on a nearly full MinIO](no-start-on-a-full-minio.md) |  |
 | [A coordinator that came back fetched far more slots than it had missed](returning-coordinator-read-too-much.md) |  |
+| [A copy of a table that took the dropped table's place was `corrupt` until a restart](second-copy-of-a-dropped-table.md) |  |
 | [A create failed if its object was deleted at once](create-fails-when-folder-goes.md) |  |
 | [A create or drop that got `conflict` took effect through a late copy](refused-create-or-drop-landed-later.md) |  |
 | [A damaged newest root was not replaced after a takeover](damaged-newest-root-not-replaced.md) |  |
+| [A file that vacuum had deleted could be committed over a week later](deleted-file-committed-after-a-week.md) |  |
 | [A follower took its own absence for the sequencer's](healthy-sequencer-deposed.md) |  |
 | [A full store stayed full if most removed paths had no file](full-store-with-paths-that-have-no-file.md) |  |
 | [A killed CREATE TABLE AS left an empty table that passed for done](spark-new-table-is-visible-before-its-rows.md) |  |
@@ -240,6 +245,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A reader by position swapped columns if its catalog claimed the name mapping](iceberg-name-mapping-header.md) |  |
 | [A requested checkpoint failed for a fault that was over](checkpoint-reported-an-older-failure.md) |  |
 | [A root that carried its unfolded runs was passed over in a fall-back](root-with-inline-runs-was-passed-over.md) |  |
+| [A row of only nulls does not come back from CSV](csv-row-of-nulls-is-skipped.md) |  |
 | [A slot that a file server took back could be served](slot-taken-back-by-file-server.md) |  |
 | [A split stopped resuming after eight breaks](split-stopped-resuming.md) |  |
 | [A spreadsheet's shortened numbers and counts of days were taken as they came](spreadsheet-numbers.md) |  |
@@ -249,26 +255,31 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A thread that could not be started stopped a table](refused-thread-wedges-a-table.md) |  |
 | [A worker with a bad setting abandoned other people's merges](sick-worker-abandons-merges.md) |  |
 | [After a set-back, a longer retention revived versions that were gone](longer-retention-after-a-set-back.md) |  |
+| [After a set-back, a restore made vacuumed files live](restore-after-a-set-back-revived-vacuumed-files.md) |  |
 | [After the upgrade, a repeat was refused for its partition spelling](repeat-in-a-refused-spelling.md) |  |
 | [An import or export could write under the Delta table's folder](import-and-export-wrote-under-the-source.md) |  |
 | [An upload whose body was cut on its way was not repeated](cut-upload-was-not-repeated.md) |  |
 | [Another thread could redirect a `readVersion` commit to the next table](read-version-reached-the-next-table.md) |  |
+| [Appending a copy of a table's file can bring back a dropped column's values](copy-brings-back-a-dropped-column.md) |  |
 | [Background work ended for good on an `Error`](error-ends-background-work.md) |  |
 | [CREATE TABLE AS added its rows to those of a replacement](spark-new-table-mixed-with-a-replacement.md) |  |
 | [Cleanup gave up the way around damage that nothing had read](cleanup-made-damage-permanent.md) |  |
 | [Copying a table's own file with `append` moved values to another column](append-of-own-file-misplaces-columns.md) |  |
 | [Engines missed each other's rows in a CHAR column](spark-char-columns-missed-rows.md) |  |
+| [Every Parquet `append` listed all files of a table with a renamed column](parquet-append-listed-every-file.md) |  |
 | [Files of a merge whose commit had expired stayed for good](files-of-an-expired-merge-leaked.md) |  |
 | [Footer bounds were believed without column orders](bounds-without-column-orders.md) |  |
 | [Four kinds of clean text file were refused](clean-text-files-refused.md) |  |
 | [Iceberg showed later columns in versions far back](iceberg-old-versions-show-later-columns.md) |  |
 | [In a versioned MinIO bucket, vacuum left files that it reported as deleted](versioned-vacuum-skipped-files.md) |  |
+| [In a versioned bucket, vacuum made one listing for each absent path](versioned-vacuum-lists-each-absent-path.md) |  |
 | [Losing both copies of a tombstone made every add `corrupt`](lost-tombstone-stopped-appends.md) |  |
 | [Older versions held epochs that nothing counted](older-versions-held-uncounted-epochs.md) |  |
+| [On a slow store with many busy tables, plans waited 20 s](slow-store-starves-plans.md) |  |
 | [One bad path in a writer's note stopped the removal of orphans](noted-path-stopped-vacuum.md) |  |
 | [One damaged claim made every append `corrupt`](damaged-claim-stopped-appends.md) |  |
 | [One look at a table stopped a Spark session's appends for ever](spark-append-refused-on-suspicion.md) |  |
-| [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md) |  |
+| [Readers were served a file whose partition column contradicts its committed value](stored-partition-column-contradicts.md) |  |
 | [Refused uploads in parts were left in MinIO](refused-uploads-piled-up.md) |  |
 | [Renewing a lease could deny a merge that was open](stale-not-found-for-a-lease.md) |  |
 | [Requests that met a table's first create were told that its folder was removed](new-table-taken-for-removed.md) |  |
@@ -276,24 +287,33 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [Slots without a version never made a checkpoint due](refusals-never-made-a-checkpoint-due.md) |  |
 | [Some requests waited for a lock without a deadline](locks-without-deadlines.md) |  |
 | [Spark overwrote columns that have one of its internal names](spark-overwrote-columns-with-its-own-names.md) |  |
+| [Spark refused to overwrite a binary partition](spark-overwrite-of-a-binary-partition.md) |  |
 | [Spark refused to overwrite a boolean partition, or one named in another letter case](spark-overwrite-of-a-boolean-partition.md) |  |
 | [Spark skipped row groups of milliseconds by a rounded time](spark-rounded-times-to-skip-row-groups.md) |  |
+| [Spark took a copy of a table for the table that it wrote to](spark-took-a-backup-for-its-target.md) |  |
 | [Spark's guard on untraced rows missed reads, and a glance lifted it](spark-guard-missed-reads-and-ended-early.md) |  |
+| [Spark's guard on untraced rows missed two more reads](spark-guard-missed-caches-and-batches.md) |  |
 | [Tests that could fail on a slow machine](tests-that-depended-on-time.md) |  |
 | [The copy of a file with a deletion vector inherited a false count](imported-copy-count.md) |  |
+| [The documented token rotation made coordinators refuse each other](token-rotation-refused-writes.md) |  |
 | [The end of a full checkpoint held up commits while it yielded to them](full-checkpoint-held-up-commits.md) |  |
 | [The fault check let hangs, causeless failures and late expiry pass](checks-that-let-a-broken-promise-pass.md) |  |
 | [The marker of a takeover that crashed stayed for good](markers-of-crashed-takeovers.md) |  |
+| [The test of waiters that have gone timed out on a loaded machine](test-of-waiters-timed-out.md) |  |
 | [The writes that waited for a takeover went on a few at a time](backlog-after-takeover.md) |  |
 | [Threads that appended from one Spark checkpoint conflicted with each other](spark-threads-append-from-one-checkpoint.md) |  |
 | [Tombstones took room by the square of the number of vacuums](tombstones-grew-quadratically.md) |  |
+| [Two copies of a table on one coordinator shared cached answers](copies-of-a-table-shared-caches.md) |  |
+| [Two repairs of a tombstone could delete both copies](two-repairs-deleted-both-copies.md) |  |
 | [Under mapping by id, a dropped column could be read for a new one](reused-physical-name.md) |  |
 | [Vacuum deleted a new file under a dead file's name](new-file-under-a-dead-name.md) |  |
 | [Vacuum left dead files on a store that was copied in two passes](copied-dead-files-are-left.md) |  |
 | [Vacuum left the versions of a dead file that a delete marker hid](hidden-versions-of-dead-files-stayed.md) |  |
 | [Vacuum's look at each file's date starved its coordinator](vacuum-dates-starved-the-log.md) |  |
+| [Workers missed the merges of a closed table](merges-of-a-closed-table.md) |  |
 | [`bench job` could die while it pinned itself](bench-dies-pinning-itself.md) |  |
 | [`history` silently left out retained versions whose slots were lost](history-left-out-lost-versions.md) |  |
+| [`inspect` called the sound second copy of a tombstone damaged](inspect-called-a-copy-damaged.md) |  |
 | [`query` could not read a partition whose year has a plus](year-with-a-plus.md) |  |
 | [`table_exists` and `snapshots()` moved a loaded Iceberg table to another version, or table](iceberg-existence-check-moved-a-table.md) |  |
 | [`verify` could write to the store](verify-could-write.md) |  |
