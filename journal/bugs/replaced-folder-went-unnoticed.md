@@ -1,6 +1,6 @@
 # A backup that replaced a served table's folder got commits behind a hole
 
-Fixed in directories. Not listed before. Breaks B3, B7 and O6.
+Partly fixed, in directories. Not listed before. Breaks B3, B7 and O6.
 
 **Found by** the independent test of the operator's procedures.
 
@@ -17,5 +17,12 @@ the bug takes that one `busy` for a failure, so a copy of it asks a second time.
 
 **Cost.** One `stat` for each probe and slot. After a `chown` or the like, also a read of the last slot, until the table is next loaded.
 
-**What is left.** A slot that is held up between that check and its create, for the whole replacement. On S3 a backup brings the term's marker
+**What is left.** The independent test of this fix found two ways to the same end. Each has an expected failure in `CopiedFolderTest`.
+
+- A backup made of hard links, and by reading a file system's snapshot, keeps the date of slot 0 and goes unnoticed. The fix to try is to
+  compare the identity of the log's folder too.
+- A checkpoint that is under way writes its root into the backup, which is then loaded from that root: 18 of 219 replacements that were aimed
+  within 25 ms of a checkpoint. The fix to try is to write roots through a handle of the old folder, or to refuse a root whose slot is absent.
+
+A slot can also be held up between the check and its create, for the whole replacement. On S3 a backup brings the term's marker
 with it, so the coordinators must be stopped there, as the manual says.

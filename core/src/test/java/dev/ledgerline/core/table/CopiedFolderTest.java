@@ -4,12 +4,14 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
@@ -136,6 +138,42 @@ class CopiedFolderTest {
         serving.assertCurrent();
         serving.append(1);
         cluster.assertDurable();
+    }
+
+    @Test
+    @KnownBug("replaced-folder-went-unnoticed")
+    void norDoesOneWhoseObjectsKeptTheirDates() {
+        copyUpTo(slots.size());
+        Node serving = cluster.start("a");
+        serving.send(Edit.add("bad", 1), CommitOptions.NONE);
+        // Hard links share the dates of the slots that both folders hold.
+        List<String> later = cluster.objects("log/").stream()
+                .filter(name -> !slots.contains(name))
+                .toList();
+        cluster.store.objects().delete(later);
+
+        assertThatThrownBy(() -> serving.send(Edit.add("x", 1), CommitOptions.NONE))
+                .isInstanceOf(LedgerlineException.class);
+    }
+
+    @Test
+    @KnownBug("replaced-folder-went-unnoticed")
+    void norDoesABackupGetTheRootOfTheTableThatItReplaced() {
+        copyUpTo(slots.size());
+        Node serving = cluster.start("a");
+        long backedUp = serving.version();
+        serving.send(Edit.add("bad", 1), CommitOptions.NONE);
+        serving.pauseAt(Kind.CREATE.of("checkpoints/"), () -> {
+            cluster.store.objects().delete(cluster.objects("log/"));
+            cluster.clock.advance(QUIET);
+            copyUpTo(slots.size());
+        });
+
+        // The checkpoint itself may fail.
+        Throwable unused = catchThrowable(() -> serving.table().checkpoint(false));
+
+        assertThatCode(() -> assertThat(cluster.start("b").version()).isEqualTo(backedUp))
+                .doesNotThrowAnyException();
     }
 
     @Test
