@@ -278,6 +278,26 @@ class PyIcebergTest(unittest.TestCase):
                     else:
                         self.assertRaisesRegex(BadRequestError, "with another value", table.load().scan().to_arrow)
 
+    def test_false_decimal_bounds_confirm_no_partition(self) -> None:
+        for first in ("-1.50", "1.50"):
+            table = Fixture({"part": "decimal(30,2)"}, ["part"])
+            values = pa.array([Decimal(first)] + [Decimal("-1.50")] * 99_999, pa.decimal128(30, 2))
+            pl.DataFrame(pa.table({"part": values})).write_parquet(table.folder / "a.parquet")
+            table.commit(table.folder / "a.parquet", None, {"part": "-1.50"})
+
+            if first == "-1.50":
+                self.assertEqual(table.load().scan().to_arrow()["part"].unique().to_pylist(), [Decimal(first)])
+            else:
+                self.assertRaisesRegex(BadRequestError, "with another value", table.load().scan().to_arrow)
+
+    def test_true_decimal_bounds_confirm_a_partition_whose_pages_are_not_read(self) -> None:
+        table = Fixture({"part": "decimal(30,2)"}, ["part"])
+        values = pa.array([Decimal("-1.50")], pa.decimal128(30, 2))
+        pq.write_table(pa.table({"part": values}), table.folder / "a.parquet", compression="brotli")
+        table.commit(table.folder / "a.parquet", None, {"part": "-1.50"})
+
+        self.assertEqual(table.load().scan().to_arrow()["part"].to_pylist(), [Decimal("-1.50")])
+
     def test_values_that_only_the_dictionary_holds_contradict_no_partition(self) -> None:
         table = Fixture({"part": "string"}, ["part"])
         values = pa.DictionaryArray.from_arrays(pa.array([3] * 5, pa.int32()), list("abcde"))

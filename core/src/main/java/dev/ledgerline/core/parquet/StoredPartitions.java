@@ -24,6 +24,9 @@ public final class StoredPartitions implements Consumer<StoredChunk> {
     private final BitSet contradicted = new BitSet();
     private final BitSet unconfirmed = new BitSet();
 
+    /** Confirmed only by bounds that some writers get wrong. A footer names its writer after its chunks. */
+    private final BitSet upToTheWriter = new BitSet();
+
     /** @param committed the values of each partition column, with the file's at {@code row} */
     public StoredPartitions(TableDefinition table, IntFunction<Vector> committed, int row, Pages pages) {
         this.pages = pages;
@@ -41,13 +44,21 @@ public final class StoredPartitions implements Consumer<StoredChunk> {
     @Override
     public void accept(StoredChunk chunk) {
         int column = names.indexOf(chunk.column());
-        if (column >= 0 && !chunk.confirms(committed.apply(column), row)) {
-            Optional<Boolean> agrees = contradicted.get(column) || chunk.contradicts(committed.apply(column), row)
-                    ? Optional.of(false)
-                    : ConstantChunk.holdsOnly(pages, chunk, committed.apply(column), row);
-            if (!agrees.orElse(false)) {
-                (agrees.isPresent() ? contradicted : unconfirmed).set(column);
-            }
+        if (column < 0) {
+            return;
+        }
+        Vector values = committed.apply(column);
+        boolean isConfirmed = chunk.confirms(values, row);
+        if (isConfirmed && (!chunk.leaf().isDecimalInBytes() || chunk.holdsOnlyNulls())) {
+            return;
+        }
+        Optional<Boolean> agrees = contradicted.get(column) || chunk.contradicts(values, row)
+                ? Optional.of(false)
+                : ConstantChunk.holdsOnly(pages, chunk, values, row);
+        if (agrees.isEmpty()) {
+            (isConfirmed ? upToTheWriter : unconfirmed).set(column);
+        } else if (!agrees.get()) {
+            contradicted.set(column);
         }
     }
 
@@ -64,11 +75,13 @@ public final class StoredPartitions implements Consumer<StoredChunk> {
             if (others.stream().anyMatch(other -> other.column() == position && other.hidesValues())) {
                 continue;
             }
+            boolean hasFalseBounds =
+                    others.stream().anyMatch(other -> other.column() == position && other.cause() == Cause.BOUNDS);
             String holds = "holds the partition column '" + column.name() + "' ";
             if (contradicted.get(i)) {
                 all.add(new Hazard(
                         position, true, Cause.OTHER_PARTITION, holds + "with another value than was committed"));
-            } else if (unconfirmed.get(i)) {
+            } else if (unconfirmed.get(i) || (upToTheWriter.get(i) && hasFalseBounds)) {
                 all.add(
                         new Hazard(
                                 position,
