@@ -33,6 +33,9 @@ final class Originals {
 
     private static final Pattern MODERN = Pattern.compile("(19|2\\d)\\d\\d-\\d\\d-\\d\\d(T.*)?");
 
+    /** A condition cannot name a column with a line break. */
+    private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+
     private Originals() {}
 
     /** Null for all files. */
@@ -48,6 +51,9 @@ final class Originals {
                 .get(0);
         List<String> terms = new ArrayList<>(List.of("TRUE"));
         for (Field column : table.schema()) {
+            if (CONTROL.matcher(column.name()).find()) {
+                continue;
+            }
             Optional<StoredColumn> stored = group.schema().column(column.physicalName());
             if (terms.size() > MOST_TERMS) {
                 break;

@@ -169,6 +169,19 @@ class OwnFilesTest {
                 .hasMessageContaining("same/b.parquet");
     }
 
+    @Test
+    void theSearchForAnOriginalTakesAnyColumnName() throws IOException {
+        List<Field> columns = List.of(
+                mapped("a\nb", "a", 1), mapped("c\rd", "c", 2), mapped("e\"`.\\\u2028é", "e", 3), mapped("x", "col-9", 9));
+        cluster.client.create("u", TableDefinition.of(columns, List.of()));
+        Path own = Path.of(cluster.putParquet("u", "aB/early.parquet", "SELECT 1 AS a, 2 AS x"));
+        cluster.commit("u", "aB/early.parquet", null);
+        Path copy = Files.copy(own, folder.resolve("early.parquet"));
+
+        assertThatThrownBy(() -> cluster.rows.append("u", List.of(copy), AppendOptions.DEFAULTS))
+                .hasMessageContaining("a copy of the table's file " + own);
+    }
+
     private void commitNamesake(String subfolder, Path input, String stats) throws IOException {
         DataFile entry = new DataFile(subfolder + "/b.parquet", Files.size(input), 0, Map.of(), stats, true, null);
         cluster.client.table("u").commit(Actions.of(List.of(entry), List.of()));
