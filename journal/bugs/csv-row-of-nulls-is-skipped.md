@@ -10,7 +10,7 @@ Fixed. Breaks W10 with W3.
 
 **Fix.** `query` marks these rows with quotes that other readers drop. It prints `""` for the first null whose type has no empty value, quotes blank strings, and quotes one field of a row that holds only the columns' names.
 A row of null texts has no spelling of its own, so the header above it has its last name quoted. `append` knows these spellings also where names need quotes, and counts aloud what it still skips.
-With fewer than two names that need no quotes, as with one column, the marks look like a writer that quotes everything. `append` then refuses a row of null texts or of the names, and names JSON Lines as the remedy.
+With fewer than two names that need no quotes, as with one column, the marks look like a writer that quotes everything. `append` then refuses a row of null texts or of the names, and names JSON Lines as the remedy, unless [the file seems another writer's](quoted-header-above-bare-numbers.md).
 
 **Test.** In `QueryTest`: `aRowOfOnlyNullsComesBackFromCsv`, `aRowOfOnlyNullTextsComesBackFromCsv`, `rowsThatLookEmptyOrLikeTheHeaderComeBackFromCsv` and `textsComeBackFromCsvOrAreRefused`.
 

@@ -188,6 +188,8 @@ class QueryTest {
             "a;b"            | (''), ('x') |
             "a""b"           | (''), ('x') |
             a                | ('x'), (''), ('y,z'), (NULL) | query --format json
+            a                | ('1'), (NULL), ('2') | query --format json
+            "a,1", b         | ('a,1', 'b'), (NULL, NULL) | query --format json
             "a,b"            | (NULL)           | query --format json
             "a,1", b         | (NULL, NULL)     | query --format json
             "a,1", b         | ('a,1', 'b')     | give it as JSON
@@ -222,6 +224,30 @@ class QueryTest {
     @Test
     void aWriterThatQuotesEverythingMayStillLeaveEmptyLines() {
         assertThat(cluster.append("quoted", "\"a\"\n\"x\"\n\n\"y\"\n\n").rows()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "id"/1/2//
+            "id"//-1.5/2e3/
+            "day"/2026-12-01//2026-12-02/
+            "ok"/TRUE//FALSE/
+            "name"//"x"/"y"/
+            "id","Weight, kg"/1,5/"id","Weight, kg"/2,6/
+            "a,1","b,2"/1,5/"a,1","b,2"/2,6/
+            """)
+    void soMayAWriterThatQuotesOnlyNamesAndTextsAndItsFilesMayBeJoined(String lines) {
+        String name = "bare" + Integer.toHexString(lines.hashCode());
+        for (int i = 0; i < 2; i++) {
+            assertThat(cluster.append(name, lines.replace('/', '\n')).rows()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void aNullAmongTextsIsNotSkippedForANewTable() {
+        String printed = print("FROM (VALUES ('1'), (NULL), ('007')) v(a)", OutputFormat.CSV);
+
+        assertThatThrownBy(() -> cluster.append("codes", printed)).hasMessageContainingAll("line 3", "--format json");
     }
 
     @Test

@@ -71,14 +71,14 @@ final class CsvFile extends TextFile {
             List<@Nullable String> names = new ArrayList<>(row);
             int[] columns = columns(names, cells);
             boolean hasNoQuotes = raw.at(line).stream().noneMatch(CsvFile::isQuoted);
-            QueryMarks marks = new QueryMarks(names, line, raw, header.mayBeAllText());
+            QueryMarks marks = new QueryMarks(names, line, raw, header);
             boolean isHeaderBare = hasNoQuotes || marks.explainHeader();
             // A writer that quotes everything quotes missing values too.
             Cells.Blank blank = !isHeaderBare && quotesItsHeader(layout) ? Cells.Blank.NULL : Cells.Blank.EMPTY;
             while (nextRow(parser, row)) {
                 boolean isEmpty = isEmpty(row, columns.length);
                 boolean isData = isEmpty
-                        ? marks.isOfNulls(row) || (isHeaderBare && hasQuotedBlank(row, columns.length, raw))
+                        ? marks.isOfNulls(row, line) || (isHeaderBare && hasQuotedBlank(row, columns.length, raw))
                         : (header.mayBeRepeatedBy(row) && marks.isSetApart(row, line))
                                 || !header.isRepeatedBy(row, names);
                 if (isData) {
@@ -91,6 +91,11 @@ final class CsvFile extends TextFile {
                         marks.seeHeader(row, line);
                     }
                 }
+            }
+            QueryMarks.Doubt doubt = marks.standingDoubt();
+            if (doubt != null) {
+                line = doubt.line();
+                throw doubt.refusal();
             }
         }
     }
