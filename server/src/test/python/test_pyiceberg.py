@@ -278,6 +278,31 @@ class PyIcebergTest(unittest.TestCase):
                     else:
                         self.assertRaisesRegex(BadRequestError, "with another value", table.load().scan().to_arrow)
 
+    def test_a_stray_partition_value_is_found_anywhere_in_a_long_page(self) -> None:
+        strays = [(1.5, "double", float("nan")), (1.5, "double", None), ("a", "string", "b"), ("a", "string", "aa")]
+        for (value, kind, stray), at in itertools.product(strays, (None, 0, 9, 500, 999, 1002)):
+            with self.subTest(kind, stray=stray, at=at):
+                table = Fixture({"part": kind}, ["part"])
+                values = pa.array([stray if i == at else value for i in range(1003)], PARTITIONS[kind][0])
+                pl.DataFrame(pa.table({"part": values})).write_parquet(table.folder / "a.parquet", statistics=False)
+                table.commit(table.folder / "a.parquet", None, {"part": value})
+
+                if at is None:
+                    self.assertEqual(table.load().scan().count(), 1003)
+                else:
+                    self.assertRaisesRegex(BadRequestError, "with another value", table.load().scan().to_arrow)
+
+    def test_the_readers_of_one_plan_take_turns_at_large_pages(self) -> None:
+        table = Fixture({"part": "double"}, ["part"])
+        file = table.folder / "a.parquet"
+        rows = pa.table({"part": [1.5] * 700_000})
+        pq.write_table(rows, file, use_dictionary=False, data_page_size=6 << 20, max_rows_per_page=len(rows))
+        for i in range(300):
+            os.link(file, table.folder / f"{i}.parquet")
+            table.commit(table.folder / f"{i}.parquet", None, {"part": 1.5})
+
+        self.assertEqual(len(list(table.load().scan().plan_files())), 300)
+
     def test_false_decimal_bounds_confirm_no_partition(self) -> None:
         for first in ("-1.50", "1.50"):
             table = Fixture({"part": "decimal(30,2)"}, ["part"])

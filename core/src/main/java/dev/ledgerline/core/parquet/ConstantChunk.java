@@ -69,7 +69,7 @@ final class ConstantChunk {
         }
         return switch (page.encoding()) {
             case PLAIN_DICTIONARY, RLE_DICTIONARY -> allOfRuns(values, values.get(), page.count(), entries::get);
-            case PLAIN -> all(page.count(), i -> nextIsCommitted(values));
+            case PLAIN -> allAreCommitted(values, page.count());
             case BYTE_STREAM_SPLIT ->
                 all(page.count(), i -> {
                     byte[] value = new byte[values.remaining() / page.count()];
@@ -80,6 +80,25 @@ final class ConstantChunk {
                 });
             default -> throw new UnsupportedOperationException(page.encoding().name());
         };
+    }
+
+    /** Nearly always the first value's bytes recur, which one comparison shows. Zeros and NaNs have several forms. */
+    private boolean allAreCommitted(ByteBuffer plain, int count) {
+        ByteBuffer page = plain.slice();
+        if (!nextIsCommitted(plain)) {
+            return false;
+        }
+        return repeats(page, page.remaining() - plain.remaining(), count)
+                || all(count - 1, i -> nextIsCommitted(plain));
+    }
+
+    /** Whether the buffer starts with the same {@code length} bytes that many times. */
+    private static boolean repeats(ByteBuffer bytes, int length, int times) {
+        if ((long) length * times > bytes.limit()) {
+            return false;
+        }
+        int rest = length * (times - 1);
+        return bytes.slice(0, rest).equals(bytes.slice(length, rest));
     }
 
     private boolean nextIsCommitted(ByteBuffer plain) {
@@ -117,7 +136,11 @@ final class ConstantChunk {
             int length = (int) Math.min(left, isPacked ? (long) groups * Byte.SIZE : groups);
             ByteBuffer run = Pages.take(
                     runs, isPacked ? Math.min(runs.remaining(), groups * width) : (width + Byte.SIZE - 1) / Byte.SIZE);
-            if (!all(isPacked && width > 0 ? length : Math.min(length, 1), i -> test.test(unpack(run, i, width)))) {
+            int numbers = isPacked && width > 0 ? length : Math.min(length, 1);
+            int whole = numbers / Byte.SIZE;
+            // Eight numbers fill whole bytes, so groups that equal the last whole one need no test.
+            int skipped = whole > 1 && repeats(run, width, whole) ? (whole - 1) * Byte.SIZE : 0;
+            if (!all(numbers - skipped, i -> test.test(unpack(run, skipped + i, width)))) {
                 return false;
             }
             left -= length;

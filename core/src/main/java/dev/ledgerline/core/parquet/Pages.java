@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -19,9 +20,26 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 
-/** Reads the pages of a data file's chunks, and holds one at a time, within a budget. Thread-safe. */
-public record Pages(MemoryBudget memory, Use use, Store store, String name) {
+/**
+ * Reads the pages of a data file's chunks, and holds one at a time, within a budget. Thread-safe.
+ *
+ * @param share has a permit for each byte that the readers of one request may hold together
+ */
+public record Pages(MemoryBudget memory, Use use, Store store, String name, Semaphore share) {
     static final Set<Encoding> OF_DICTIONARY = Set.of(Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY);
+
+    public Pages(MemoryBudget memory, Use use, Store store, String name) {
+        this(memory, use, store, name, newShare(memory, use));
+    }
+
+    /** Half of the budget, given in order. The budget has none, so a request's own readers would starve each other. */
+    public static Semaphore newShare(MemoryBudget memory, Use use) {
+        return new Semaphore(shareBytes(memory, use), true);
+    }
+
+    private static int shareBytes(MemoryBudget memory, Use use) {
+        return (int) Math.min(memory.limitBytes(use) / 2, Integer.MAX_VALUE);
+    }
 
     /**
      * A page after decompression.
@@ -54,12 +72,16 @@ public record Pages(MemoryBudget memory, Use use, Store store, String name) {
                     throw new EOFException("A page is longer than its column.");
                 }
                 long bytes = (long) header.compressed_page_size + header.uncompressed_page_size;
+                int permits = Math.max(0, (int) Math.min(bytes, shareBytes(memory, use)));
+                share.acquireUninterruptibly(permits);
                 try (Reservation page = memory.reserve(use, "reading a page of " + name, bytes)) {
                     byte[] body = new byte[header.compressed_page_size];
                     in.readNBytes(body, 0, body.length);
                     if (!test.test(expand(header, body, chunk))) {
                         return false;
                     }
+                } finally {
+                    share.release(permits);
                 }
             }
             return true;

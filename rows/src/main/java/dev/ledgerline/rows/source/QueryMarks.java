@@ -54,12 +54,16 @@ final class QueryMarks {
         if (isAboveNulls && mayBeQuerys) {
             mayBeQuerys = raw.spells(line, row, spelling.line(row)) || isSpelledApart(row, line);
             hasData = true;
-            hasText = hasText || row.stream().anyMatch(field -> field != null && !NO_TEXT.matcher(field).matches());
+            hasText = hasText
+                    || row.stream()
+                            .anyMatch(field ->
+                                    field != null && !NO_TEXT.matcher(field).matches());
         }
     }
 
     /** After the last row. Another writer shows by its quotes, or by filling new columns with no text at all. */
-    @Nullable Doubt standingDoubt() {
+    @Nullable
+    Doubt standingDoubt() {
         return mayBeQuerys && (hasKnownColumn || hasText || !hasData) ? doubt : null;
     }
 
@@ -69,8 +73,10 @@ final class QueryMarks {
             return false;
         }
         if (!spelling.hasRoomForMarks() && doubt == null) {
-            doubt = new Doubt(line, new BadValue("this row may be empty, or a row of nulls as 'query' prints it."
-                    + " Remove it, or give the rows as JSON, as from 'query --format json'."));
+            doubt = new Doubt(
+                    line,
+                    new BadValue("this row may be empty, or a row of nulls as 'query' prints it."
+                            + " Remove it, or give the rows as JSON, as from 'query --format json'."));
         }
         return spelling.hasRoomForMarks();
     }

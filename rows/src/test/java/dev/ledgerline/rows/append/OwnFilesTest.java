@@ -172,7 +172,10 @@ class OwnFilesTest {
     @Test
     void theSearchForAnOriginalTakesAnyColumnName() throws IOException {
         List<Field> columns = List.of(
-                mapped("a\nb", "a", 1), mapped("c\rd", "c", 2), mapped("e\"`.\\\u2028é", "e", 3), mapped("x", "col-9", 9));
+                mapped("a\nb", "a", 1),
+                mapped("c\rd", "c", 2),
+                mapped("e\"`.\\\u2028é", "e", 3),
+                mapped("x", "col-9", 9));
         cluster.client.create("u", TableDefinition.of(columns, List.of()));
         Path own = Path.of(cluster.putParquet("u", "aB/early.parquet", "SELECT 1 AS a, 2 AS x"));
         cluster.commit("u", "aB/early.parquet", null);

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -273,12 +274,13 @@ final class FileCheck {
 
     private void readBatch() {
         TableDefinition definition = table.definition();
+        Semaphore share = Pages.newShare(resources.memory(), Use.PLAN);
         resources.cores().forEachBlocking(Math.min(READERS, batch.size()), first -> {
             StoredFooter lastGood = null;
             ColumnLookup.Gaps gaps = null;
             for (int i = first; i < batch.size(); i += READERS) {
                 Planned file = batch.get(i);
-                Pages pages = new Pages(resources.memory(), Use.PLAN, file.folder, file.path);
+                Pages pages = new Pages(resources.memory(), Use.PLAN, file.folder, file.path, share);
                 StoredPartitions stored = new StoredPartitions(definition, batchPartitions::get, i, pages);
                 StoredFooter footer = StoredFooter.of(
                         file.folder, file.path, file.size, StoredFooter.SMALL_SCHEMA_BYTES, stored.columns(), stored);
