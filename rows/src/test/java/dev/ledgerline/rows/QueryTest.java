@@ -244,6 +244,16 @@ class QueryTest {
     }
 
     @Test
+    void aMarkedHeaderKeepsRowsOfBlankTextsForColumnsOfOtherTypesToo() {
+        cluster.client.create("noted", table("note string; day date"));
+        String rows = "FROM (VALUES ('a', '2026-01-01'), ('', NULL), (NULL, NULL)) v(note, day)";
+
+        cluster.append("noted", print(rows, OutputFormat.CSV));
+
+        assertThat(cluster.select("FROM noted WHERE note = ''")).hasSize(1);
+    }
+
+    @Test
     void aNullAmongTextsIsNotSkippedForANewTable() {
         String printed = print("FROM (VALUES ('1'), (NULL), ('007')) v(a)", OutputFormat.CSV);
 

@@ -17,6 +17,7 @@ final class QueryMarks {
     private final int width;
     private final boolean mayBeAllText;
     private final boolean isPlain;
+    private final boolean isMarked;
     private final boolean hasKnownColumn;
     private boolean isAboveNulls;
     private boolean hasData;
@@ -36,13 +37,14 @@ final class QueryMarks {
         spelling = new CsvSpelling(names);
         width = names.size();
         isPlain = raw.spells(line, names, spelling.header(false));
+        isMarked = raw.spells(line, names, spelling.header(true));
         seeHeader(names, line);
         mayBeQuerys = isPlain || isAboveNulls;
     }
 
     /** Whether the header's quotes, if any, do not come from a writer that quotes everything. */
     boolean explainHeader() {
-        return isPlain || (isAboveNulls && spelling.hasRoomForMarks());
+        return isPlain || (isMarked && spelling.hasRoomForMarks());
     }
 
     /** Each of several files that were joined has its own. */
