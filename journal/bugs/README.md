@@ -6,8 +6,9 @@ promises in that list.
 
 ## What the fixes cost together
 
-[Performance](../../docs/performance.md#the-main-job) has the main job before and after, at `392b746d`. It shows no cost beyond the noise. An earlier
-comparison, at `1e2e2ef4`, had medians that were 6 to 16% slower and a commit p99 of 58 ms against 36, with the busier host on the other side.
+[Performance](../../docs/performance.md#the-main-job) has the main job before and after, at `593a19e4`. A median commit takes 11.1 ms against 6.7, probably
+because of the [look after each slot](holes-that-are-seen-late.md); the other times overlap. At `392b746d` it took 5.8 against 5.3. The
+comparison at `1e2e2ef4` had medians that were 6 to 16% slower and a commit p99 of 58 ms against 36, with the busier host on the other side.
 That job has one coordinator and a directory. No fix was timed alone, and followers, S3 and the later fixes were not timed.
 
 Single runs on a busy machine: vacuum of 2,500 files in a versioned MinIO bucket took 12.7 s instead of 2.6 s. On a MinIO that answers in 0.3 to 0.6 s,
@@ -239,9 +240,11 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A full store stayed full if most removed paths had no file](full-store-with-paths-that-have-no-file.md) |  |
 | [A killed CREATE TABLE AS left an empty table that passed for done](spark-new-table-is-visible-before-its-rows.md) |  |
 | [A landed commit was reported as unwritten if its repeat was cut off](cut-repeat-said-nothing-was-written.md) |  |
+| [A long keyed restore on a busy table was redone until it was too old](restore-sent-back-until-too-old.md) |  |
 | [A merge dropped the unknown fields of an array's elements](merge-drops-fields-in-arrays.md) |  |
 | [A merge or delete deleted users' files under `_staging/`](sweep-deletes-files-under-staging.md) |  |
 | [A new table's only column was taken for a title](only-column-taken-for-a-title.md) |  |
+| [A quiet Java client waited 20 s at a frozen coordinator, though its other one was healthy](client-stranded-at-frozen-coordinator.md) |  |
 | [A reader by position swapped columns if its catalog claimed the name mapping](iceberg-name-mapping-header.md) |  |
 | [A requested checkpoint failed for a fault that was over](checkpoint-reported-an-older-failure.md) |  |
 | [A root that carried its unfolded runs was passed over in a fall-back](root-with-inline-runs-was-passed-over.md) |  |
@@ -271,6 +274,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [Footer bounds were believed without column orders](bounds-without-column-orders.md) |  |
 | [Four kinds of clean text file were refused](clean-text-files-refused.md) |  |
 | [Iceberg showed later columns in versions far back](iceberg-old-versions-show-later-columns.md) |  |
+| [In a versioned MinIO bucket, vacuum left a file's older version, which became readable again](versioned-vacuum-left-older-versions.md) |  |
 | [In a versioned MinIO bucket, vacuum left files that it reported as deleted](versioned-vacuum-skipped-files.md) |  |
 | [In a versioned bucket, vacuum made one listing for each absent path](versioned-vacuum-lists-each-absent-path.md) |  |
 | [Losing both copies of a tombstone made every add `corrupt`](lost-tombstone-stopped-appends.md) |  |
@@ -317,5 +321,6 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [`query` could not read a partition whose year has a plus](year-with-a-plus.md) |  |
 | [`table_exists` and `snapshots()` moved a loaded Iceberg table to another version, or table](iceberg-existence-check-moved-a-table.md) |  |
 | [`verify` could write to the store](verify-could-write.md) |  |
+| [`verify` passed a damaged second copy of a tombstone or claim](verify-passed-a-damaged-second-copy.md) |  |
 | [`verify` said sound over lost slots within the retention](lost-first-slots-passed-for-expired.md) |  |
 | [verify --data passed unreadable and falsely described files](verify-data-passes-bad-files.md) |  |

@@ -12,6 +12,8 @@ Fixed. Breaks R5 and O6.
 
 **What remains.** Such a version is [still planned](vacuumed-versions-are-planned-after-a-set-back.md).
 
+**Tried and failed.** Refusing for every missing file stopped restores of tables whose entries name no files in their folder, which the script of operator/02 showed. So the guard now stands aside if the first live entry has no file either. It thus also does for a table that has lost that very file, and still refuses such a table if it has no live entry.
+
 **Test.** `RestoreOfLostFilesTest`.
 
-**Cost.** In a versioned bucket, one HEAD request for each file that a restore adds, side by side; not timed. A table there whose entries name no real files can no longer be restored. Other stores are as before: their backups hold log and files of one moment.
+**Cost.** In a versioned bucket, one HEAD request for each file that a restore adds, side by side; not timed. Other stores are as before: their backups hold log and files of one moment.

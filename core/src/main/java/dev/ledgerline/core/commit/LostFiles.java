@@ -1,16 +1,20 @@
 package dev.ledgerline.core.commit;
 
 import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.LiveRun;
+import dev.ledgerline.core.snapshot.Snapshot;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Looks for the files that a restore would bring back. Elsewhere the log tells what vacuum has taken, but a bucket that
@@ -21,6 +25,7 @@ final class LostFiles {
 
     private final TableLog table;
     private final Set<RunId> whole = new HashSet<>();
+    private boolean isMoot;
 
     LostFiles(TableLog table) {
         this.table = table;
@@ -28,18 +33,34 @@ final class LostFiles {
 
     /** A path that the table's own folder lacks, or null. Vacuum never deletes an imported file. */
     @Nullable
-    String anyIn(List<RunRef> adds) {
-        if (!table.dataFiles().keepsVersions()) {
+    String anyIn(List<RunRef> adds, Snapshot newest) {
+        if (isMoot || !table.dataFiles().keepsVersions()) {
             return null;
         }
         for (RunRef run : adds) {
             String lost = whole.contains(run.id()) ? null : anyIn(run);
             if (lost != null) {
-                return lost;
+                isMoot = keepsFilesElsewhere(newest);
+                return isMoot ? null : lost;
             }
             whole.add(run.id());
         }
         return null;
+    }
+
+    /** No vacuum takes a live file. So if a live entry has none, an absent file says nothing about this table. */
+    private boolean keepsFilesElsewhere(Snapshot newest) {
+        for (LiveRun live : newest.runs()) {
+            MaskedRun run = table.storage().open(live);
+            RoaringBitmap rows = RoaringBitmap.bitmapOfRange(0, run.run().rows());
+            run.dead().removeFrom(rows);
+            for (EntryCursor entry = run.run().entries(rows); entry.advance(); ) {
+                if ((entry.flags() & RowBatch.EXTERNAL) == 0) {
+                    return table.dataFiles().size(entry.path()) < 0;
+                }
+            }
+        }
+        return false;
     }
 
     private @Nullable String anyIn(RunRef run) {

@@ -118,7 +118,7 @@ final class Restore implements Proposal {
         if (!isDecided(head)) {
             actions.advance(head);
             killed = actions.killedIn(head.files());
-            String lost = lostFiles.anyIn(actions.adds());
+            String lost = lostFiles.anyIn(actions.adds(), head.files());
             if (lost != null) {
                 expired = new LedgerlineException(
                         ErrorCode.VERSION_EXPIRED,
