@@ -219,12 +219,7 @@ public enum Envelope {
 
     /** Creates an object if absent. Either way, the object of that name is durable afterwards. */
     public boolean create(Store store, String objectName, Object value) {
-        return create(store, objectName, value, null);
-    }
-
-    /** The same, for an object that names the {@linkplain #originIn origin} of its log. */
-    public boolean create(Store store, String objectName, Object value, @Nullable Long origin) {
-        boolean created = store.create(objectName, ByteBuffer.wrap(seal(value, origin)));
+        boolean created = store.create(objectName, ByteBuffer.wrap(seal(value)));
         if (!created) {
             store.makeDurable(objectName);
         }

@@ -40,7 +40,7 @@ final class Floors {
 
     void raise(long slot) {
         String name = FOLDER + Ordinals.descending(slot);
-        if (!Envelope.FLOOR.create(store, name, slot, origin.known()) && isStray(name)) {
+        if (!origin.publish(name, Envelope.FLOOR.seal(slot, origin.known()), () -> {}) && isStray(name)) {
             throw LedgerlineException.busy(
                     name + " was left by an earlier table, so cleanup waits for its next floor.");
         }

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -167,6 +168,28 @@ public final class Log {
     /** Reads a slot from the store, whatever this process remembers. Returns null if it is absent. */
     public @Nullable Slot readStored(long number) {
         return fetch(number, false);
+    }
+
+    /**
+     * Gives the origin up if slot 0 has arrived again with a copy of the table that lacks a slot which this process has
+     * built on. That is how a copy shows whose folder has been given the inode of the removed one.
+     *
+     * @param isSequencer tells the term that was in force at that slot
+     */
+    public void checkCopy(long number, LongPredicate isSequencer) {
+        if (number < 0 || !origin.hasArrivedAgain()) {
+            return;
+        }
+        try {
+            Slot known = cached(number);
+            Slot stored = readStored(number);
+            if (stored == null
+                    || !(isSequencer.test(stored.term()) || (known != null && known.term() == stored.term()))) {
+                origin.abandon();
+            }
+        } catch (CorruptException e) {
+            // Damage does not show whose slot it was.
+        }
     }
 
     private static Slot requireNumber(long number, Slot slot) {
@@ -335,7 +358,7 @@ public final class Log {
     /** Like {@link #fill(Slot)}, for a slot that has been sealed into {@code bytes}. */
     public boolean fill(Slot slot, byte[] bytes) {
         String name = nameOf(slot.number());
-        if (!IoClass.LOG.call(() -> store.create(name, ByteBuffer.wrap(bytes)))) {
+        if (!IoClass.LOG.call(() -> origin.create(name, bytes, () -> {}))) {
             if (!Arrays.equals(bytes, store.read(name))) {
                 return false;
             }

@@ -5,6 +5,7 @@ import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -13,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells one log from the others that have had its folder, by the term of slot 0, a fence that is never deleted. Slots,
- * roots and floors name it, since a write that was held up can land after its folder was removed. Thread-safe.
+ * roots and floors name it, since a write that was held up can land after its folder was removed. Copies
+ * of a table share that term, so in a directory a log is also bound to the folder in which it was found. Thread-safe.
  */
 public final class Origin {
     private final Store store;
     private final AtomicReference<@Nullable Long> known = new AtomicReference<>();
+    private final AtomicReference<@Nullable Object> folder = new AtomicReference<>();
     private volatile boolean isGone;
     private volatile OptionalLong arrivedMillis = OptionalLong.empty();
 
@@ -35,6 +38,7 @@ public final class Origin {
         if (known.get() == null) {
             Long found = read();
             if (found != null) {
+                folder.compareAndSet(null, store.folderIdentity());
                 arrivedMillis = readArrival();
                 known.compareAndSet(null, found);
             }
@@ -61,10 +65,48 @@ public final class Origin {
     public boolean check() {
         Long own = known.get();
         Long found = read();
+        checkFolder();
         if (own != null && found != null && !own.equals(found)) {
             abandon();
         }
         return found != null;
+    }
+
+    /** Gives the log up if its folder is no longer in its place. */
+    public void checkFolder() {
+        Object own = folder.get();
+        if (own != null && !own.equals(store.folderIdentity())) {
+            abandon();
+        }
+    }
+
+    /**
+     * Like {@link Store#create}, but never in a folder that has replaced this log's.
+     *
+     * @param look may give the log up on other evidence
+     * @throws LedgerlineException {@code busy} if the log has been given up, in a directory
+     */
+    public boolean create(String name, byte[] sealed, Runnable look) {
+        if (folder.get() == null) {
+            return store.create(name, ByteBuffer.wrap(sealed));
+        }
+        // A create makes the folders that it lacks, which would be in the way of a backup that is about to be renamed.
+        checkFolder();
+        requireNotGone();
+        return store.createGuarded(name, ByteBuffer.wrap(sealed), () -> {
+            checkFolder();
+            look.run();
+            requireNotGone();
+        });
+    }
+
+    /** The same, and an object that was there already is made durable. */
+    public boolean publish(String name, byte[] sealed, Runnable look) {
+        boolean created = create(name, sealed, look);
+        if (!created) {
+            store.makeDurable(name);
+        }
+        return created;
     }
 
     public void abandon() {

@@ -37,6 +37,7 @@ public final class Roots {
     private final Store store;
     private final @Nullable RecentObjects recent;
     private final Cache cache;
+    private final Log log;
     private final Origin origin;
 
     /** Those that were found to belong to an earlier log in the same folder. Listings leave them out. */
@@ -66,6 +67,7 @@ public final class Roots {
     }
 
     public Roots(Storage storage, Log log) {
+        this.log = log;
         this.origin = log.origin();
         this.recent = storage.recent();
         this.store = storage.store();
@@ -78,7 +80,10 @@ public final class Roots {
             throw new IllegalArgumentException("a root must have the log's layout");
         }
         TableState root = state.withUpkeep(state.upkeep().checkpointed(state.version(), state.slot()));
-        Envelope.ROOT.create(store, RootName.of(root).objectName(), root, origin.known());
+        origin.publish(
+                RootName.of(root).objectName(),
+                Envelope.ROOT.seal(root, origin.known()),
+                () -> log.checkCopy(state.slot(), state::isSequencedBy));
         return root;
     }
 

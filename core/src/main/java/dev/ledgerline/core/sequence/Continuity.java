@@ -50,18 +50,8 @@ final class Continuity {
 
     /** Gives the origin up if the folder now holds another copy of the table, which has not got as far as {@code end}. */
     void checkCopy(TableState end) {
-        if (!log.origin().hasArrivedAgain()) {
-            return;
-        }
-        try {
-            Slot known = log.read(end.slot());
-            Slot stored = log.readStored(end.slot());
-            if (known == null || stored == null || stored.term() != known.term() || stored.version() != end.version()) {
-                log.origin().abandon();
-            }
-        } catch (CorruptException e) {
-            // Damage does not show whose slot it was.
-        }
+        log.origin().checkFolder();
+        log.checkCopy(end.slot(), end::isSequencedBy);
     }
 
     /** A slot that is written behind a lost one could not be reached by a process that starts afresh. */

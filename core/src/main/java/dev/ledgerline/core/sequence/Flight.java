@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.runtime.IoClass;
@@ -91,10 +92,18 @@ final class Flight {
     }
 
     private Outcome fill(Slot slot) {
-        if (!footing.mayFollow(draft.base())) {
+        if (!footing.mayFollow(draft.base(), slot)) {
             return Outcome.OVERTAKEN;
-        } else if (log.fill(slot, bytes())) {
-            return footing.holds(slot) ? Outcome.WON : Outcome.OVERTAKEN;
+        }
+        try {
+            if (log.fill(slot, bytes())) {
+                return footing.holds(slot) ? Outcome.WON : Outcome.OVERTAKEN;
+            }
+        } catch (LedgerlineException e) {
+            if (!log.origin().isGone()) {
+                throw e;
+            }
+            return Outcome.OVERTAKEN;
         }
         log.origin().check();
         return log.origin().isGone() || log.floor() > slot.number() ? Outcome.OVERTAKEN : Outcome.LOST;

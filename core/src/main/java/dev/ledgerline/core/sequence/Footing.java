@@ -22,7 +22,7 @@ final class Footing {
 
     private final Log log;
     private final Marker marker;
-    private final Continuity continuity;
+    private final Head head;
     private final Entry.Fence term;
     private final Platform platform;
     private final boolean isRemote;
@@ -31,17 +31,18 @@ final class Footing {
     Footing(Storage storage, Log log, Head head, Entry.Fence term) {
         this.log = log;
         this.marker = head.marker();
-        this.continuity = head.continuity();
+        this.head = head;
         this.term = term;
         this.platform = storage.platform();
         this.isRemote = storage.store().isRemote();
         this.lookedNanos = platform.nanoTime();
     }
 
-    /** False if the directory has been given another copy of the table, in which a slot after {@code base} has no place. */
-    boolean mayFollow(TableState base) {
+    /** False if the directory has been given another copy of the table, in which {@code slot} has no place. */
+    boolean mayFollow(TableState base, Slot slot) {
         if (!isRemote) {
-            continuity.checkCopy(base);
+            // A slot that is still in flight is absent from the right folder too.
+            head.continuity().checkCopy(base.slot() <= slot.lastConfirmed() ? base : head.peek());
         }
         return isRemote || !log.origin().isGone();
     }

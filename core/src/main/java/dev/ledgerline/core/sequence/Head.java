@@ -377,6 +377,9 @@ public final class Head {
         if (!checksFirst && !storage.store().isRemote()) {
             continuity.check();
             requireSameLog(known);
+        } else if (!storage.store().isRemote()) {
+            log.origin().checkFolder();
+            requireSameLog(known);
         }
         TableState end = followed == null ? history.newest(known.upkeep().damaged(), Set.of()) : followed;
         if (end.slot() < known.slot()) {

@@ -58,6 +58,16 @@ final class DirectoryStore implements Store {
         }
     }
 
+    /** The link is made from a path, which leads to no temporary file in another folder. */
+    @Override
+    public boolean createGuarded(String name, ByteBuffer content, Runnable guard) {
+        try (PendingFile file = new PendingFile(folders, path(name))) {
+            file.append(content);
+            guard.run();
+            return file.publish();
+        }
+    }
+
     @Override
     public Upload upload(String name) {
         return new PendingFile(folders, path(name));
@@ -228,6 +238,16 @@ final class DirectoryStore implements Store {
     @Override
     public OptionalLong arrivedMillis(String name) {
         return dateOf(name, "unix:ctime");
+    }
+
+    @Override
+    public @Nullable Object folderIdentity() {
+        try {
+            return Folders.inodeOf(base);
+        } catch (IOException failure) {
+            requireAbsent("read", base, failure);
+            return null;
+        }
     }
 
     private OptionalLong dateOf(String name, String attribute) {

@@ -125,6 +125,11 @@ abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public @Nullable Object folderIdentity() {
+        return inner.folderIdentity();
+    }
+
+    @Override
     public boolean keepsVersions() {
         return inner.keepsVersions();
     }

@@ -44,6 +44,15 @@ public interface Store {
         }
     }
 
+    /**
+     * Like {@link #create}, unless {@code guard} throws. A directory runs it once the content is in the object's folder,
+     * so that the object cannot appear in a folder that has taken that one's place since.
+     */
+    default boolean createGuarded(String name, ByteBuffer content, Runnable guard) {
+        guard.run();
+        return create(name, content);
+    }
+
     /** Begins a large object, whose name nobody else uses. It appears whole or not at all. */
     Upload upload(String name);
 
@@ -122,6 +131,11 @@ public interface Store {
     /** Like {@link #storedMillis}, but no tool that copies the object can carry this date over. */
     default OptionalLong arrivedMillis(String name) {
         return storedMillis(name);
+    }
+
+    /** Tells this store's folder from any other that exists. Null if it is absent, or if the store has no real folders. */
+    default @Nullable Object folderIdentity() {
+        return null;
     }
 
     /** With its request's head, content up to this size leaves in one write to the socket, also with TLS. More may take another way. */

@@ -4,14 +4,12 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.MemoryStore;
-import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
@@ -142,11 +140,11 @@ class CopiedFolderTest {
 
     @Test
     @KnownBug("replaced-folder-went-unnoticed")
-    void norDoesOneWhoseObjectsKeptTheirDates() {
+    void norDoesOneThatIsRestoredInPlace() {
         copyUpTo(slots.size());
         Node serving = cluster.start("a");
         serving.send(Edit.add("bad", 1), CommitOptions.NONE);
-        // Hard links share the dates of the slots that both folders hold.
+        // As by rsync --delete, which keeps the folder and the slots that the backup has too.
         List<String> later = cluster.objects("log/").stream()
                 .filter(name -> !slots.contains(name))
                 .toList();
@@ -157,23 +155,23 @@ class CopiedFolderTest {
     }
 
     @Test
-    @KnownBug("replaced-folder-went-unnoticed")
-    void norDoesABackupGetTheRootOfTheTableThatItReplaced() {
+    void aFollowerThatNoLongerCachesItsLastSlotTellsAnotherInItsPlace() {
         copyUpTo(slots.size());
-        Node serving = cluster.start("a");
-        long backedUp = serving.version();
-        serving.send(Edit.add("bad", 1), CommitOptions.NONE);
-        serving.pauseAt(Kind.CREATE.of("checkpoints/"), () -> {
-            cluster.store.objects().delete(cluster.objects("log/"));
-            cluster.clock.advance(QUIET);
-            copyUpTo(slots.size());
-        });
+        cluster.start("a").send(Edit.add("bad", 1), CommitOptions.NONE);
+        Node follower = cluster.start();
+        follower.version();
+        long last = follower.table().log().head().peek().slot();
+        follower.table().log().log().forget(0, last);
+        cluster.store.objects().delete(cluster.objects("log/"));
+        cluster.clock.advance(QUIET);
+        copyUpTo(slots.size());
+        cluster.clock.advance(QUIET);
+        Node sequencer = cluster.start("a");
+        sequencer.append(1);
+        assertThat(sequencer.table().log().head().peek().slot()).isEqualTo(last);
 
-        // The checkpoint itself may fail.
-        Throwable unused = catchThrowable(() -> serving.table().checkpoint(false));
-
-        assertThatCode(() -> assertThat(cluster.start("b").version()).isEqualTo(backedUp))
-                .doesNotThrowAnyException();
+        assertRefused(ErrorCode.BUSY, follower::version);
+        follower.assertCurrent();
     }
 
     @Test
