@@ -42,6 +42,7 @@ final class LedgerlineTable
     private final Layout layout;
     private final Layout layoutInPlans;
     private final TableDefinition definition;
+    private final boolean isMoved;
     private volatile Purpose purpose;
     private volatile boolean isWritten;
 
@@ -51,6 +52,7 @@ final class LedgerlineTable
         this.layout = new Layout(Schemas.toSpark(info.schema()), info.partitionBy());
         this.layoutInPlans = layout;
         this.definition = info.definition();
+        this.isMoved = false;
         this.purpose = purpose;
     }
 
@@ -59,6 +61,7 @@ final class LedgerlineTable
         this.layout = loaded.layout;
         this.layoutInPlans = new Layout(Schemas.toSpark(other.schema()), other.partitionBy());
         this.definition = loaded.definition;
+        this.isMoved = true;
         this.purpose = loaded.purpose;
     }
 
@@ -168,11 +171,11 @@ final class LedgerlineTable
 
     /**
      * A MERGE that only inserts scans its target, which Spark does not load anew as it does the source. Rows that only a
-     * newer source has of this table would be inserted again.
+     * newer source has of this table would be inserted again. A rewrite has chosen its version, and must find its files there.
      */
     @Override
     public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
-        long newest = isTarget() && RunningStatement.find().isPresent()
+        long newest = isTarget() && !isMoved && RunningStatement.find().isPresent()
                 ? RunningStatement.scanned(ref).map(Read::newest).orElse(ref.version())
                 : ref.version();
         return new PlanBuilder(newest > ref.version() ? withFilesOf(newest) : this, options, null);

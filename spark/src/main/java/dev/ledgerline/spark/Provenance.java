@@ -138,6 +138,11 @@ final class Provenance extends SparkListener {
         return known.sourcesOf(query.normalized());
     }
 
+    /** What is behind a part of a query, once the whole has been asked for. */
+    static Set<Source> ofPart(LogicalPlan part) {
+        return of(SparkSession.active().sparkContext()).sourcesOf(part);
+    }
+
     /** The VALUES of a statement have a line in its text. */
     private static boolean isFromProgram(LeafNode leaf) {
         return leaf instanceof LocalRelation rows && rows.origin().line().isEmpty();
@@ -151,8 +156,11 @@ final class Provenance extends SparkListener {
     }
 
     static boolean readsRdds(QueryExecution query) {
-        return Trees.nodes(query.normalized(), LeafNode.class).stream()
-                .anyMatch(leaf -> leaf instanceof LogicalRDD || leaf instanceof ExternalRDD);
+        return Trees.nodes(query.normalized(), LogicalPlan.class).stream().anyMatch(Provenance::isRdd);
+    }
+
+    static boolean isRdd(LogicalPlan step) {
+        return step instanceof LogicalRDD || step instanceof ExternalRDD;
     }
 
     private static void catchUp(SparkContext spark) {

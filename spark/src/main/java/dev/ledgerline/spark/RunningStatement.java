@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.DropTable;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
@@ -45,10 +46,18 @@ final class RunningStatement {
                 .isPresent();
     }
 
-    /** Whether it is a MERGE with WHEN NOT MATCHED BY SOURCE. */
+    /** Whether it is a MERGE with WHEN NOT MATCHED BY SOURCE. Spark lists its copying of untouched rows as one too. */
     static boolean changesRowsThatItsSourceLacks() {
         return Trees.nodes(find().orElseThrow().normalized(), MergeRows.class).stream()
-                .anyMatch(merge -> merge.notMatchedBySourceInstructions().nonEmpty());
+                .flatMap(merge -> Trees.list(merge.notMatchedBySourceInstructions()).stream())
+                .anyMatch(clause ->
+                        !(clause instanceof MergeRows.Keep keep && keep.context() instanceof MergeRows.Copy$));
+    }
+
+    /** Whether it is a MERGE that rewrites files and has WHEN NOT MATCHED THEN INSERT. */
+    static boolean insertsUnmatchedRows() {
+        return Trees.nodes(find().orElseThrow().normalized(), MergeRows.class).stream()
+                .anyMatch(merge -> merge.notMatchedInstructions().nonEmpty());
     }
 
     /**
@@ -64,9 +73,22 @@ final class RunningStatement {
     /** The same without a condition, which is known only once Spark has planned the statement. */
     static Optional<Read> versionsRead(TableRef table) {
         QueryExecution statement = find().orElseThrow();
-        return Stream.concat(Stream.of(statement), feedingBatch(statement).stream())
-                .flatMap(query -> Provenance.of(query, table).stream())
-                .flatMap(source -> source instanceof TableRef read && read.isSameTable(table) ? Stream.of(read) : null)
+        return versionsOf(
+                table,
+                Stream.concat(Stream.of(statement), feedingBatch(statement).stream())
+                        .flatMap(query -> Provenance.of(query, table).stream()));
+    }
+
+    /** The same for one leaf of its plan, once {@link #versionsRead(TableRef)} has been asked. */
+    static Optional<Read> versionsRead(TableRef table, LogicalPlan leaf) {
+        Stream<Source> fed = feedingBatch(find().orElseThrow()).filter(batch -> Provenance.isRdd(leaf)).stream()
+                .flatMap(batch -> Provenance.of(batch, table).stream());
+        return versionsOf(table, Stream.concat(Provenance.ofPart(leaf).stream(), fed));
+    }
+
+    private static Optional<Read> versionsOf(TableRef table, Stream<Source> sources) {
+        return sources.flatMap(
+                        source -> source instanceof TableRef read && read.isSameTable(table) ? Stream.of(read) : null)
                 .map(read -> new Read(read.version(), read.version(), null))
                 .reduce(Read::and);
     }

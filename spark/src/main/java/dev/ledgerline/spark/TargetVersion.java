@@ -3,16 +3,9 @@ package dev.ledgerline.spark;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.LedgerlineException;
 import java.util.function.Predicate;
-import org.apache.spark.sql.catalyst.expressions.Not;
-import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
-import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
-import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
-import org.apache.spark.sql.connector.write.RowLevelOperation.Command;
 import org.apache.spark.sql.connector.write.RowLevelOperationTable;
-import org.apache.spark.sql.execution.ExternalRDD;
-import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 
 /**
@@ -29,24 +22,35 @@ final class TargetVersion {
         long version = scannedBySource(target);
         Read read = RunningStatement.versionsRead(target).orElse(null);
         TableMemory memory = Provenance.memory(target);
+        TableRef present = target.at(version);
         // Earlier rows, a checkpoint's or a cache's, meet the present table unless that would take away others'
         // appends.
-        if (read == null
-                || !actsOnAbsence(write, target.at(version))
-                || !hasAppends(read.oldest(), target.at(version), commit -> !memory.isOwn(commit.version()))) {
+        if (read == null) {
             return version;
         }
-        if (hasAppends(read.oldest(), target.at(read.newest()), commit -> true)
-                || hasAppends(read.oldest(), target.at(version), commit -> memory.isOwn(commit.version()))) {
-            throw LedgerlineException.conflict(
-                    "This statement changes the rows that its source lacks, but some of that source was read from "
-                            + target.name() + " at version " + read.oldest()
-                            + ", and that read is out of date. Rows that"
-                            + " others have appended since might be lost. Nothing was committed. Make the source anew,"
-                            + " from one version.",
-                    version);
+        Absence absence = new Absence(present);
+        boolean inSource = absence.selectsRowsOfSource();
+        if (!(inSource || absence.selectsRowsOfTarget(write))
+                || !hasAppends(read.oldest(), present, commit -> !memory.isOwn(commit.version()))) {
+            return version;
+        }
+        // A scan in the source would not move along, and an insert would not see that its key has been appended.
+        if (inSource
+                || RunningStatement.insertsUnmatchedRows()
+                || hasAppends(read.oldest(), target.at(read.newest()), commit -> true)
+                || hasAppends(read.oldest(), present, commit -> memory.isOwn(commit.version()))) {
+            throw outOfDate(read, present);
         }
         return read.oldest();
+    }
+
+    private static LedgerlineException outOfDate(Read read, TableRef present) {
+        return LedgerlineException.conflict(
+                "This statement changes the rows that its source lacks, but some of that source was read from "
+                        + present.name() + " at version " + read.oldest()
+                        + ", and that read is out of date. Rows that others have appended since might be lost or"
+                        + " doubled. Nothing was committed. Make the source anew, from one version.",
+                present.version());
     }
 
     /** Spark refreshes a frame after it has loaded the target, and loads the target again after it has added columns. */
@@ -60,28 +64,11 @@ final class TargetVersion {
                 .orElse(target.version());
     }
 
+    /** A commit's label tells nothing, since its writer chooses it. */
     private static boolean hasAppends(long since, TableRef until, Predicate<CommitInfo> count) {
-        return !Changes.since(since, until, count.and(Changes::isAppend))
+        return !Changes.since(since, until, count.and(commit -> commit.removed() == 0))
                 .stretches()
                 .isEmpty();
-    }
-
-    private static boolean actsOnAbsence(ReplaceData write, TableRef present) {
-        if (write.operation().command() == Command.MERGE) {
-            return RunningStatement.changesRowsThatItsSourceLacks();
-        }
-        return write.condition()
-                .exists(test -> test instanceof Not
-                        && test.exists(part -> part instanceof SubqueryExpression subquery
-                                && Trees.nodes(subquery.plan(), LeafNode.class).stream()
-                                        .anyMatch(leaf -> mayBeEarlier(leaf, present))));
-    }
-
-    private static boolean mayBeEarlier(LeafNode rows, TableRef present) {
-        if (rows instanceof DataSourceV2Relation scan && scan.table() instanceof LedgerlineTable table) {
-            return table.ref().isSameTable(present) && table.ref().version() < present.version();
-        }
-        return rows instanceof LogicalRDD || rows instanceof ExternalRDD || rows instanceof CTERelationRef;
     }
 
     /** The statement with {@code target} wherever it has the table that the same operation rewrites. */

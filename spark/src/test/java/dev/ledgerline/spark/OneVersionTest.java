@@ -7,7 +7,12 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
 import java.io.File;
 import java.util.List;
 import java.util.Map;
@@ -176,6 +181,89 @@ class OneVersionTest extends OnSpark {
         sql("DELETE FROM " + table + " WHERE id IN (SELECT id FROM kept) AND " + more.formatted(table));
 
         assertThat(ids(table)).containsExactly(1, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "LEFT JOIN kept k ON f.id = k.id",
+                "ANTI JOIN kept k ON f.id = k.id",
+                "WHERE id NOT IN (SELECT id FROM kept)",
+                "JOIN %s x ON f.id = x.id LEFT JOIN kept k ON f.id = k.id"
+            })
+    void anUpsertFromAnOlderSourceMatchesAppendedRows(String join) throws Exception {
+        String table = withCheckpoint("id <> 7");
+        appendOutside(table, 4, "d");
+
+        sql("MERGE INTO " + table + " t USING (SELECT f.* FROM VALUES (4, 'e') f(id, part) " + join.formatted(table)
+                + ") s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *");
+
+        assertThat(rows("SELECT part FROM " + table + " WHERE id = 4")).containsExactly("{\"part\":\"e\"}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MERGE INTO %s t USING (SELECT * FROM kept UNION SELECT 4, 'e') s ON t.id = s.id"
+                        + " WHEN NOT MATCHED THEN INSERT * WHEN NOT MATCHED BY SOURCE THEN DELETE",
+                "DELETE FROM %s WHERE id IN (SELECT id FROM %1$s WHERE id NOT IN (SELECT id FROM kept))",
+                "DELETE FROM %s WHERE id IN (SELECT id FROM %1$s EXCEPT SELECT id FROM kept)",
+                "MERGE INTO %s t USING (WITH k AS (SELECT id FROM kept) SELECT DISTINCT id FROM %1$s ANTI JOIN k USING (id)) s"
+                        + " ON t.id = s.id WHEN MATCHED THEN DELETE"
+            })
+    void whatWouldDoubleOrDeleteAnAppendedRowIsRefused(String statement) throws Exception {
+        String table = withCheckpoint("id <> 7");
+        appendOutside(table, 4, "d");
+
+        assertConflict(() -> sql(statement.formatted(table)));
+
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
+    }
+
+    @Test
+    void anUnrelatedListHidesNoAppendedRow() throws Exception {
+        String table = withCheckpoint("id = 7");
+        spark.range(2).localCheckpoint().createOrReplaceTempView("held");
+        appendOutside(table, 7, "d");
+
+        sql("DELETE FROM " + table + " WHERE id IN (SELECT id FROM kept) AND id NOT IN (SELECT id FROM held)");
+
+        assertThat(ids(table)).containsExactly(1, 3);
+    }
+
+    @Test
+    void anAppendIsKeptWhateverItsLabel() throws Exception {
+        sql("CREATE TABLE ledger.labelled (id INT)", "INSERT INTO ledger.labelled VALUES (1), (2)");
+        spark.table("ledger.labelled").filter("id = 1").localCheckpoint().createOrReplaceTempView("kept");
+        File written = FOLDER.resolve("labelled-rows").toFile();
+        spark.sql("SELECT 4 id").write().parquet(written.toString());
+        File file = new File(client.table("labelled").describe().location(), "four.parquet");
+        FileUtils.moveFile(
+                FileUtils.listFiles(written, new String[] {"parquet"}, false)
+                        .iterator()
+                        .next(),
+                file);
+        client.table("labelled")
+                .commit(
+                        Actions.streamed(sink -> sink.add(DataFile.of(file.getName(), file.length()))),
+                        CommitOptions.NONE.withOperation("update"));
+
+        sql("DELETE FROM ledger.labelled WHERE id NOT IN (SELECT id FROM kept)");
+
+        assertThat(ids("ledger.labelled")).containsExactly(1, 4);
+    }
+
+    @Test
+    @KnownBug("spark-absence-by-an-outer-join")
+    void anOuterJoinWithAnOlderSourceDeletesNoAppendedRow() throws Exception {
+        String table = withCheckpoint("id <> 7");
+        appendOutside(table, 4, "d");
+
+        Throwable refusal = catchThrowable(() -> sql(("DELETE FROM %s WHERE id IN"
+                        + " (SELECT x.id FROM %1$s x LEFT JOIN kept k ON x.id = k.id WHERE k.id IS NULL)")
+                .formatted(table)));
+
+        assertThat(ids(table)).as("refusal: %s", refusal).contains(4);
     }
 
     @Test
