@@ -28,7 +28,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | 12 | Spreadsheet dates: refused where the column's name tells. A repeated hour: the Delta log holds no offset. Later columns in Iceberg: fixed |
 | 16, uncounted heap | Fixed, except for the rows that a round of vacuum or the check of a merge's results has found: at most two bytes a path while that step runs, by reading |
 | 18, 26 | Not reproduced |
-| 19, a worker ends without a message | [Seen once more](failover-on-busy-coordinators.md), while it was paused. The cause is not known |
+| 19, a worker ends without a message | [Seen once more](failover-on-busy-coordinators.md), while it was paused. The cause is not known. The check's message also stood for a failed `kill`, and now tells the two apart |
 | 20, 21 | Not reproduced, but tried only on 800,000 files, at 256 MiB with a spill cap of 64 MiB |
 | 22, a fault during a takeover | Fixed: 2.4 to 2.6 s in three runs |
 | 23, starved or cold coordinators | Open. Seven causes are gone |
@@ -44,7 +44,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | --- | --- |
 | A lost delete of a marker; names that overflow a decoder elsewhere; a checked exception in a task's result; another thread's redirect; an ended merge's key after the upgrade; a damaged claim; splits after eight breaks | Fixed |
 | A false `numRecords` with a deletion vector; bounds of 0.0 to -0.0; 16-byte binary strings; a reused physical name | Fixed |
-| A folder that is copied into a running store | Fixed unless the copy stalls, which cannot be told from a restore |
+| A folder that is copied into a running store | Partly fixed. Open if the checkpoints arrive before the log, or if the copy stalls, which cannot be told from a restore |
 | A null list of structs in PyIceberg; NaN and -0.0 in Iceberg on Spark | The same happens on their own tables |
 | Two bodies mixed under cut requests; TLS under faults; failover with 400 tables; restores that race row commands; damage to a large table; a full MinIO; an export in several parts | Tried, and held |
 | An open merge's tasks after the upgrade | Not reproduced |
@@ -57,6 +57,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | Repairs of a tombstone stalled commits, and could delete both copies | [Fixed](two-repairs-deleted-both-copies.md) |
 | PyIceberg fails on a file with an extra column; a valid `INT96` file with a page of 18 MB is refused at 256 MiB | Reproduced, and open |
 | Beside 30 slow tables, a healthy table's feed was up to 6.5 s late. Under faults on an overloaded machine, a `vacuum` ended in `conflict`. Spark's `mergeInto(…).withSchemaEvolution()` from its own target failed with `COLUMNS_MISMATCH`, writing nothing | Each seen once, and not looked into |
+| Four admin tokens of 2,100 characters slowed each commit to 0.3 s. Polars' false null counts get a sound all-null partition refused | Seen, and not looked into |
 | The outside check lets an outage, a hung command or an unexplained conflict pass, and tolerates twice the retention | [Mended](checks-that-let-a-broken-promise-pass.md), except that the build does not judge the 3 s |
 
 ## Open, wholly or in part
@@ -72,6 +73,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A copy that was held up past `keyRetention` was applied twice](copy-older-than-its-key.md) | record/07 |
 | [A Spark MERGE or DELETE from a checkpoint of its target deleted later appends](spark-checkpoint-merge-deleted-appends.md) |  |
 | [A Spark UPDATE or DELETE failed on an aggregate that is correlated by an inequality](spark-aggregate-correlated-by-an-inequality.md) |  |
+| [A Spark statement that finds absent rows by an outer join with a checkpoint reaches later appends](spark-absence-by-an-outer-join.md) |  |
 | [A `write` token can have any file in a table's folder deleted](write-token-can-have-files-deleted.md) |  |
 | [A backup that replaced a served table's folder got commits behind a hole](replaced-folder-went-unnoticed.md) |  |
 | [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md) |  |
@@ -80,6 +82,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A writer can take the room that a full store's ballast has made](writers-take-the-ballast.md) |  |
 | [After a set-back, versions whose files vacuum took are still planned](vacuumed-versions-are-planned-after-a-set-back.md) |  |
 | [An I/O error on slot 0 stopped the table](unreadable-first-slot.md) |  |
+| [CSV with a quoted header, bare numbers and a blank line was refused](quoted-header-above-bare-numbers.md) |  |
 | [Cleanup can reach the next table if a dropped table's folder is removed](cleanup-in-a-folder-that-is-being-removed.md) |  |
 | [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md) |  |
 | [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md) |  |
@@ -221,6 +224,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A Delta catch-up committed a copy that vacuum had just deleted](import-committed-a-vacuumed-copy.md) |  |
 | [A Delta catch-up was refused after delta-rs had added a column](catch-up-refused-reordered-columns.md) |  |
 | [A Spark MERGE from its own target doubled or deleted appended rows](spark-merge-at-two-versions.md) |  |
+| [A Spark upsert from a checkpoint of its target doubled appended keys](spark-upsert-missed-appended-rows.md) |  |
 | [A binary literal was refused if a space followed it](binary-literal-before-a-space.md) |  |
 | [A catch-up that replayed the whole Delta log added every file again](whole-replay-adds-every-file-again.md) |  |
 | [A checkpoint that outlived a drop damaged the name's next table](checkpoint-that-outlives-a-drop.md) |  |
@@ -240,6 +244,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A full store stayed full if most removed paths had no file](full-store-with-paths-that-have-no-file.md) |  |
 | [A killed CREATE TABLE AS left an empty table that passed for done](spark-new-table-is-visible-before-its-rows.md) |  |
 | [A landed commit was reported as unwritten if its repeat was cut off](cut-repeat-said-nothing-was-written.md) |  |
+| [A line break in a column's name made a mapped table refuse Parquet input](line-break-name-refused-parquet-append.md) |  |
 | [A long keyed restore on a busy table was redone until it was too old](restore-sent-back-until-too-old.md) |  |
 | [A merge dropped the unknown fields of an array's elements](merge-drops-fields-in-arrays.md) |  |
 | [A merge or delete deleted users' files under `_staging/`](sweep-deletes-files-under-staging.md) |  |
@@ -270,9 +275,11 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [Copying a table's own file with `append` moved values to another column](append-of-own-file-misplaces-columns.md) |  |
 | [Engines missed each other's rows in a CHAR column](spark-char-columns-missed-rows.md) |  |
 | [Every Parquet `append` listed all files of a table with a renamed column](parquet-append-listed-every-file.md) |  |
+| [False decimal bounds confirmed a stored partition column](false-decimal-bounds-confirmed-a-partition.md) |  |
 | [Files of a merge whose commit had expired stayed for good](files-of-an-expired-merge-leaked.md) |  |
 | [Footer bounds were believed without column orders](bounds-without-column-orders.md) |  |
 | [Four kinds of clean text file were refused](clean-text-files-refused.md) |  |
+| [Iceberg plans of files with a floating-point partition column took minutes, or stayed `busy`](partition-pages-stalled-iceberg-plans.md) |  |
 | [Iceberg showed later columns in versions far back](iceberg-old-versions-show-later-columns.md) |  |
 | [In a versioned MinIO bucket, vacuum left a file's older version, which became readable again](versioned-vacuum-left-older-versions.md) |  |
 | [In a versioned MinIO bucket, vacuum left files that it reported as deleted](versioned-vacuum-skipped-files.md) |  |
@@ -309,6 +316,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [Tombstones took room by the square of the number of vacuums](tombstones-grew-quadratically.md) |  |
 | [Two copies of a table on one coordinator shared cached answers](copies-of-a-table-shared-caches.md) |  |
 | [Two repairs of a tombstone could delete both copies](two-repairs-deleted-both-copies.md) |  |
+| [Under `query`'s marked header, `append` skipped rows of blank strings](marked-header-dropped-blank-rows.md) |  |
 | [Under mapping by id, a dropped column could be read for a new one](reused-physical-name.md) |  |
 | [Vacuum deleted a new file under a dead file's name](new-file-under-a-dead-name.md) |  |
 | [Vacuum left dead files on a store that was copied in two passes](copied-dead-files-are-left.md) |  |
