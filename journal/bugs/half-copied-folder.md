@@ -1,6 +1,6 @@
 # A table's folder that is copied into a running store can be taken over half copied
 
-Fixed, unless the copy stalls. Listed as 6. Breaks B3 for the copy; the original is not touched.
+Fixed, unless the copy stalls or brings a root before the log. Listed as 6. Breaks B3 for the copy; the original is not touched.
 
 **Found by** the independent tests, as a lead; the author then forced it.
 
@@ -22,3 +22,7 @@ A restored table that nobody writes to has no sequencer for a day: it is not cle
 **What is left.** A copy that has stalled for over a second when it is first seen, or for 10 s later on, is served as far as it goes, and a
 write or an open merge's worker takes it over. Its objects and their dates are those of a restored table, so any wait that
 spared it would delay every restore as long. Nor is a second pass of a copy recognised, if it brings versions made after the first.
+
+A steady copy in name order, as `rsync` and S3's sync tools make, brings `checkpoints/` before `log/`. The first load then ends at a root whose
+slot has no date yet, and the table passes for live from then on. The independent test of this fix had 9 of 9 such copies taken over half
+copied, and one lost an acknowledged commit. `norIsOneWhoseRootCameBeforeItsLog` is expected to fail.

@@ -4,6 +4,7 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
@@ -88,6 +89,33 @@ class CopiedFolderTest {
 
         assertThatThrownBy(() -> cluster.start("a").send(Edit.add("early", 1), CommitOptions.NONE))
                 .isInstanceOf(LedgerlineException.class);
+    }
+
+    @Test
+    @KnownBug("half-copied-folder")
+    void norIsOneWhoseRootCameBeforeItsLog() {
+        copyUpTo(slots.size());
+        Node original = cluster.start("a");
+        original.table().checkpoint(false);
+        original.append(4);
+        backup = cluster.store.durableObjects();
+        slots = cluster.objects("log/");
+        cluster.store.objects().delete(slots);
+        cluster.clock.advance(Duration.ofMinutes(1));
+        copyUpTo(2);
+        Node serving = cluster.start("a");
+        // It may be refused already.
+        Throwable unused = catchThrowable(serving::version);
+
+        copyUpTo(slots.size() - 1);
+
+        assertRefused(ErrorCode.BUSY, serving::version);
+        copyUpTo(slots.size());
+        cluster.clock.advance(Duration.ofMinutes(1));
+        Throwable unusedToo = catchThrowable(serving::version);
+        cluster.clock.advance(Duration.ofMinutes(1));
+        serving.append(1);
+        cluster.assertDurable();
     }
 
     @Test
