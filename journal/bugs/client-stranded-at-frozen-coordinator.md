@@ -1,6 +1,6 @@
 # A quiet Java client waited 20 s at a frozen coordinator, though its other one was healthy
 
-Fixed. Listed as t17-01. Breaks J8 and F1.
+Fixed. Breaks J8 and F1.
 
 **Found by** the independent test of the core.
 

@@ -1,6 +1,6 @@
 # A long keyed restore on a busy table was redone until it was too old
 
-Fixed. Listed as t17-02. Breaks C11.
+Fixed. Breaks C11.
 
 **Found by** the independent test of the core.
 
