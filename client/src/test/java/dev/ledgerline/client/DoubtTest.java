@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Split;
@@ -95,17 +94,45 @@ class DoubtTest extends Fakes {
     }
 
     @Test
-    @KnownBug("copy-older-than-its-key")
     void aWriteIsNeverDatedAheadOfTheCoordinatorsClock() throws IOException {
         long behindMillis = System.currentTimeMillis() - Duration.ofDays(3).toMillis();
         String reply = version(1).replaceFirst("\r\n", "\r\nLedgerline-Time-Ms: " + behindMillis + "\r\n");
         FakeCoordinator fake = answering(reply, reply);
+        fake.health = reply;
 
         table(fake).commit(Actions.streamed(sink -> sink.remove("a")));
 
         assertThat(fake.received).allSatisfy(request -> assertThat(
                         Long.parseLong(request.headers().getOrDefault("ledgerline-sent-ms", "0")))
                 .isLessThan(behindMillis + Duration.ofDays(1).toMillis()));
+    }
+
+    @Test
+    void norIsItsRepeatAtAnotherCoordinator() throws IOException {
+        long behindMillis = System.currentTimeMillis() - Duration.ofDays(3).toMillis();
+        String reply = version(1).replaceFirst("\r\n", "\r\nLedgerline-Time-Ms: " + behindMillis + "\r\n");
+        AtomicInteger turn = new AtomicInteger();
+        FakeCoordinator.Script losesOnce = request -> turn.getAndIncrement() == 0 ? null : reply;
+        FakeCoordinator[] fakes = {coordinator(losesOnce), coordinator(losesOnce)};
+        Stream.of(fakes).forEach(fake -> fake.health = reply);
+
+        table(fakes).commit(ONE_FILE);
+
+        assertThat(Stream.of(fakes).flatMap(fake -> fake.received.stream()))
+                .hasSizeGreaterThan(1)
+                .allSatisfy(
+                        request -> assertThat(Long.parseLong(request.headers().get("ledgerline-sent-ms")))
+                                .isLessThan(behindMillis + Duration.ofDays(1).toMillis()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 401, 404, 503})
+    void aProxyThatAnswersForHealthItselfStopsNoWrite(int status) throws IOException {
+        FakeCoordinator fake = answering(version(1));
+        fake.health = reply(status, "Connection: close\r\n", "<html>");
+
+        assertThat(table(fake).commitForResult(ONE_FILE, CommitOptions.NONE).followsLostReply())
+                .isFalse();
     }
 
     @Test

@@ -44,6 +44,7 @@ final class FakeCoordinator implements AutoCloseable {
     final CountDownLatch pinged = new CountDownLatch(1);
     volatile boolean frozen;
     volatile boolean hangsUp;
+    volatile String health = ok("{}");
     volatile String refusalBeforeBody;
 
     private final ServerSocket listener;
@@ -128,7 +129,7 @@ final class FakeCoordinator implements AutoCloseable {
         }
         if (start.get(1).equals("/health")) {
             pinged.countDown();
-            return frozen ? never() : ok("{}");
+            return frozen ? never() : health;
         }
         if (refusalBeforeBody != null) {
             return cutOff(refusalBeforeBody, 0);

@@ -1,7 +1,6 @@
 package dev.ledgerline.client.transport;
 
 import dev.ledgerline.api.Sequencing;
-import dev.ledgerline.api.TimeHeaders;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +16,10 @@ final class Attempt {
     private final Connection connection;
     private final boolean reused;
     private final long startedNanos;
+
+    /** Goes first. Dated by a clock that is fast, a write that is held up would look younger than it is. */
+    private final @Nullable Attempt timeQuestion;
+
     private final AtomicBoolean finished = new AtomicBoolean();
     private volatile @Nullable String abortReason;
     private volatile boolean mayHaveArrived;
@@ -31,17 +34,22 @@ final class Attempt {
         // An idle connection may have been closed from the other end, which looks just like a lost reply.
         this.connection = endpoint.connection();
         this.reused = connection.isConnected();
+        this.timeQuestion =
+                request.isKeyed() && !endpoint.isClockSettled() ? new Attempt(endpoint, Request.HEALTH, null) : null;
     }
 
     Response run() throws IOException {
         endpoint.inFlight().add(this);
         try {
+            if (timeQuestion != null) {
+                timeQuestion.run().close();
+            }
             if (!reused) {
                 endpoint.connect(connection);
             }
             Response reply = new Response(this, connection.exchange(message()));
             endpoint.heard(Sequencing.parse(reply.header(Sequencing.HEADER)));
-            TimeHeaders.parse(reply.header(TimeHeaders.TIME)).ifPresent(endpoint::heardTime);
+            endpoint.heardTime(reply);
             waiting = false;
             return reply;
         } catch (IOException e) {
@@ -92,6 +100,9 @@ final class Attempt {
 
     void abort(String reason) {
         abortReason = reason;
+        if (timeQuestion != null) {
+            timeQuestion.abort(reason);
+        }
         finish(false);
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -34,8 +35,10 @@ final class Endpoint {
     private volatile Standing standing = Standing.TRUSTED;
     private volatile boolean closed;
 
-    /** The coordinator's time when {@link #clock} showed 0. Until it has answered, it is taken to be this machine's. */
+    /** The coordinator's time when {@link #clock} showed 0. If it states none, it is taken to be this machine's. */
     private volatile long epochMillis;
+
+    private volatile boolean isClockSettled;
 
     Endpoint(URI address, TransportSettings settings, LongSupplier clock) {
         this.address = address;
@@ -44,7 +47,7 @@ final class Endpoint {
         lastHeardNanos = clock.getAsLong();
         lastUsedNanos = lastHeardNanos - LATELY_NANOS;
         busyUntilNanos = lastHeardNanos;
-        heardTime(System.currentTimeMillis());
+        setTime(System.currentTimeMillis());
     }
 
     String url() {
@@ -70,7 +73,7 @@ final class Endpoint {
             head.addHeader("Authorization", "Bearer " + settings.token());
         }
         request.headers().forEach(head::addHeader);
-        if (request.headers().containsKey(Transport.IDEMPOTENCY_KEY)) {
+        if (request.isKeyed()) {
             // If this is far off, the write is refused, and the refusal tells the time for its repeat.
             head.addHeader(TimeHeaders.SENT, Math.max(0, epochMillis + TimeUnit.NANOSECONDS.toMillis(sentNanos)));
         }
@@ -125,7 +128,20 @@ final class Endpoint {
         lastHeardNanos = clock.getAsLong();
     }
 
-    void heardTime(long millis) {
+    /** A success without a time is from a coordinator that will never state one. A failure may be a proxy's. */
+    void heardTime(Response reply) {
+        OptionalLong millis = TimeHeaders.parse(reply.header(TimeHeaders.TIME));
+        millis.ifPresent(this::setTime);
+        if (millis.isPresent() || reply.status() / 100 == 2) {
+            isClockSettled = true;
+        }
+    }
+
+    boolean isClockSettled() {
+        return isClockSettled;
+    }
+
+    private void setTime(long millis) {
         epochMillis = millis - TimeUnit.NANOSECONDS.toMillis(clock.getAsLong());
     }
 

@@ -22,6 +22,8 @@ public final class Request {
     /** A longer body takes long enough to send that its delay says nothing about the coordinator. */
     private static final int LARGEST_HEDGED_BODY_BYTES = 256 << 10;
 
+    static final Request HEALTH = read("GET", "/health");
+
     private final String method;
     private final StringBuilder target;
     private final Map<String, String> headers = new LinkedHashMap<>();
@@ -130,6 +132,10 @@ public final class Request {
 
     boolean isWrite() {
         return write;
+    }
+
+    boolean isKeyed() {
+        return headers.containsKey(Transport.IDEMPOTENCY_KEY);
     }
 
     boolean isHedged() {

@@ -1,5 +1,7 @@
 package dev.ledgerline.client.transport;
 
+import static dev.ledgerline.client.transport.Request.HEALTH;
+
 import dev.ledgerline.api.ErrorCode;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
@@ -53,7 +55,6 @@ final class Watchdog implements AutoCloseable {
 
     private static final int MOST_HEDGES = 256;
     private static final Duration AVOID_SILENT_COORDINATOR = Duration.ofSeconds(1);
-    private static final Request HEALTH = Request.read("GET", "/health");
 
     private final Endpoints endpoints;
     private final ScheduledExecutorService ticker =

@@ -46,19 +46,31 @@ public final class Leader {
             Identity last = draft.identity();
             if (checkedSlot != null
                     && last != null
-                    && ((last.createdSlot() > checkedSlot && last.mayHaveForgottenKeys())
-                            || (draft.slot() - 1 > checkedSlot && last.mayHaveForgottenRefusals()))) {
-                // Its key or its refusal may have been pushed out since, so its sender must check its age again.
+                    && last.createdSlot() > checkedSlot
+                    && last.mayHaveForgottenKeys()) {
+                // Its key may have been pushed out since, so its sender must check its age again.
                 throw new NotSequencerException();
             }
+            requireRefusalsKeptSince(checkedSlot, draft);
             return List.of(new Entry.Created(id, definition, table.nowMillis(), key));
         });
     }
 
+    /** Sends a request back to have its age checked again, if a refusal of it may have been pushed out meanwhile. */
+    private static void requireRefusalsKeptSince(@Nullable Long checkedSlot, TableState draft) {
+        Identity last = draft.identity();
+        if (checkedSlot != null && last != null && draft.slot() - 1 > checkedSlot && last.mayHaveForgottenRefusals()) {
+            throw new NotSequencerException();
+        }
+    }
+
     /** Returns the id of the table that {@code key} has dropped, now or before. */
-    String drop(String key, String id, @Nullable Long version) {
+    String drop(String key, String id, @Nullable Long version, @Nullable Long checkedSlot) {
         String dropped = once(key, id, NameRefusal.ofDrop(table.name(), key, id, version), draft -> {
             table.requireSame(draft, id);
+            if (version != null) {
+                requireRefusalsKeptSince(checkedSlot, draft);
+            }
             return List.of(new Entry.Dropped(key));
         });
         if (!table.head().peek().exists()) {

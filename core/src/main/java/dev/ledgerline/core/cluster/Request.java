@@ -77,14 +77,27 @@ public sealed interface Request {
     }
 
     /** With a version, it conflicts unless the table is at that one. */
-    record Drop(String key, String id, @Nullable Long version) implements Request {
+    record Drop(
+            String key,
+            String id,
+            @Nullable Long version,
+            @Nullable Long checkedSlot) implements Request {
         public Drop(String key, String id) {
             this(key, id, null);
         }
 
+        public Drop(String key, String id, @Nullable Long version) {
+            this(key, id, version, null);
+        }
+
+        @Override
+        public Request checkedAt(long slot) {
+            return new Drop(key, id, version, slot);
+        }
+
         @Override
         public Answer answer(Leader leader) {
-            return Answer.ofTable(leader.drop(key, id, version));
+            return Answer.ofTable(leader.drop(key, id, version, checkedSlot));
         }
     }
 
@@ -184,6 +197,14 @@ public sealed interface Request {
                                     || leader.compactor().offers().renew(id)
                             ? task
                             : NOTHING);
+        }
+    }
+
+    /** Answered with the time by which the sequencer judges what has expired. */
+    record TellTime() implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.claims().nowMillis());
         }
     }
 

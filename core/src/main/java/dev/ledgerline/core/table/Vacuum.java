@@ -94,8 +94,8 @@ public final class Vacuum {
     private final class Pass {
         private final boolean dryRun;
         private final Consumer<String> deleted;
-        private final long startMillis = table.clock().earliestMillis();
         private final Set<RunId> done = new HashSet<>();
+        private long startMillis = table.clock().earliestMillis();
         private boolean isShortOfRoom;
         private long files;
 
@@ -120,6 +120,9 @@ public final class Vacuum {
                         isShortOfRoom = true;
                     } else if (e.code() != ErrorCode.CONFLICT || ++conflicts > MAX_CONFLICTS) {
                         throw e;
+                    } else {
+                        // A sequencer whose clock is behind would refuse the same records again.
+                        startMillis = Math.min(startMillis, router.send(new Request.TellTime()));
                     }
                 }
             }

@@ -42,6 +42,11 @@ public final class Claims {
                                 : new NewClaim(consumed, dead));
     }
 
+    /** The time by which a claim's records must have expired. */
+    public long nowMillis() {
+        return table.clock().earliestMillis();
+    }
+
     private List<Entry> withTombstone(TableState draft, List<RunId> replaced, Claim tombstone) {
         List<Claim> claims =
                 new ArrayList<>(draft.requireTable(table.name()).layout().claims());
@@ -88,7 +93,7 @@ public final class Claims {
         private final List<RunId> consumed;
         private final @Nullable RunRef dead;
         private final PathSet paths;
-        private final long startMillis = table.clock().earliestMillis();
+        private final long startMillis = nowMillis();
 
         NewClaim(List<RunId> consumed, @Nullable RunRef dead) {
             this.consumed = consumed;

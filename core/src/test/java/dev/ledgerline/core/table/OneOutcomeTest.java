@@ -300,7 +300,6 @@ class OneOutcomeTest {
     }
 
     @Test
-    @KnownBug("copy-older-than-its-key")
     void norDoesSuchADropOfAVersionThatWasYetToCome() {
         follower.assertCurrent();
         holdUpNextCall(() -> {
@@ -309,10 +308,24 @@ class OneOutcomeTest {
             sequencer.append(1);
         });
 
-        Throwable unused = catchThrowable(
+        assertRefused(
+                ErrorCode.OUTCOME_UNKNOWN,
                 () -> follower.table().forRequestOfAge(Duration.ZERO).drop("key", 3L));
 
         assertThat(sequencer.ledger.tables()).contains(TableFixture.NAME);
+    }
+
+    @Test
+    void aYoungDropOfAVersionLandsThoughARefusalOvertakesIt() {
+        pushRefusalsOut();
+        cluster.clock.advance(Duration.ofSeconds(3));
+        follower.assertCurrent();
+        holdUpNextCall(() -> assertRefused(
+                ErrorCode.CONFLICT, () -> sequencer.ledger.create(TableFixture.NAME, Cluster.DEFINITION, "more")));
+
+        follower.table().forRequestOfAge(Duration.ZERO).drop("key", 2L);
+
+        assertThat(sequencer.ledger.tables()).isEmpty();
     }
 
     private void pushRefusalsOut() {
