@@ -12,4 +12,4 @@ Fixed. Never released. Breaks W3, W4 and W8.
 
 **Test.** `WholeFileTest` and `CellMeaningTest`.
 
-**Cost.** Two stray quotes in the last column of a file that quotes nothing are still read as one cell if every row after the first of them, up to the second, has no value in another column. Those are the same bytes as an indented cell.
+**Cost.** It let [two stray quotes in the last column](stray-quotes-between-tabs.md) join rows, until that was fixed.

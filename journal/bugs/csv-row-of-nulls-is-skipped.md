@@ -15,6 +15,6 @@ With fewer than two names that need no quotes, as with one column, the marks loo
 **Test.** In `QueryTest`: `aRowOfOnlyNullsComesBackFromCsv`, `aRowOfOnlyNullTextsComesBackFromCsv`, `rowsThatLookEmptyOrLikeTheHeaderComeBackFromCsv` and `textsComeBackFromCsvOrAreRefused`.
 
 **Cost.** A CSV result whose columns are all text waits in the temporary folder until its first row of nulls, or its end. A reader that takes `""` for text in any column gets an empty string for that one null. Files with marks are parsed a second time.
-Another writer's file of texts whose last name alone is quoted without need gives a row of nulls for a row of bare commas. Null texts that are appended to columns of other types are still skipped and counted.
+Another writer's file of texts whose last name alone is quoted without need gives a row of nulls for a row of bare commas.
 
 **Tried and failed.** Marking every header would change every result. An extra field breaks other readers, and `""` is an empty string to some. Failing the query would stop an ordinary `SELECT DISTINCT` of a column with a null.

@@ -1,14 +1,18 @@
-# Two stray quotes in a file of tabs can join rows
+# Two stray quotes in a file of tabs could join rows
 
-Open. Breaks W3.
+Fixed. Breaks W3.
 
 **Found by** the author, while [narrowing a guard](clean-text-files-refused.md).
 
-**How it showed.** In a file that quotes nothing, one value in the last column starts with `"` and a later one ends with it. If the rows after the first, up to the second, are empty in every other column, all become one cell.
+**How it showed.** In a file that quotes nothing, one value in the last column starts with `"` and a later one ends with it. If the rows after the first, up to the second, were empty in every other column, all became one cell.
+So did two rows whose second starts with the closing value and is otherwise empty.
 
-**Cause.** Those are the very bytes that a spreadsheet saves for one cell with indented lines. One file thus has two right readings, so no
-reader can give both, and any refusal of the one refuses the other, which W3 promises to read. No fix is possible without an option.
+**Cause.** Those are the very bytes that a spreadsheet saves for one cell with indented lines, and that reading was taken.
 
-**Tried and failed.** Refusing them refused clean exports, such as a letter or a stack trace in the last column.
+**Fix.** `StrayQuotes` refuses the file only where both readings hold: every line of every such cell is also a whole row, and neither a quoted header nor a doubled quote shows that the writer quotes.
 
-**Test.** `WholeFileTest.strayQuotesInTheLastColumnJoinNoRows`, expected to fail. A file with commas, or with its quotes doubled, is read rightly.
+**Test.** In `WholeFileTest`: `strayQuotesInTheLastColumnJoinNoRows` and `aQuotedCellBetweenTabsMayHaveIndentedLines`.
+
+**Cost.** A file of two columns is refused if each later line of each of its cells is indented by exactly one tab. It needs commas or JSON.
+
+**Tried and failed.** Refusing every indented cell refused clean exports, such as a letter or a stack trace in the last column.

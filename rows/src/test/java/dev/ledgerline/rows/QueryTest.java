@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryTest {
     private static final List<String> SHAPES = List.of(
@@ -258,6 +259,42 @@ class QueryTest {
         String printed = print("FROM (VALUES ('1'), (NULL), ('007')) v(a)", OutputFormat.CSV);
 
         assertThatThrownBy(() -> cluster.append("codes", printed)).hasMessageContainingAll("line 3", "--format json");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a        | ('1'), (NULL), ('2')
+            a        | (NULL), (NULL), ('2026-12-01'), ('2026-12-02')
+            a        | ('true'), (NULL)
+            "a,1", b | (NULL, '1'), ('2', '3'), (NULL, NULL)
+            """)
+    void norIsOneAmongTextsThatLookLikeOtherValues(String names, String values) {
+        String name = "lookalike" + Integer.toHexString(values.hashCode());
+        String printed = print("FROM (VALUES %s) v(%s)".formatted(values, names), OutputFormat.CSV);
+
+        assertThatThrownBy(() -> cluster.append(name, printed)).hasMessageContaining("--format json");
+    }
+
+    @Test
+    void norIsOneForColumnsOfNumbers() {
+        cluster.client.create("numbers", table("a long; b long"));
+        String rows = "FROM (VALUES ('1', '2'), (NULL, NULL)) v(a, b)";
+
+        assertThat(cluster.append("numbers", print(rows, OutputFormat.CSV)).rows())
+                .isEqualTo(2);
+        assertThatThrownBy(() -> cluster.append("numbers", print("SELECT a " + rows, OutputFormat.CSV)))
+                .hasMessageContaining("--format json");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"id\"/1//2//", "\"id\"/\"1\"//\"2\"//"})
+    void anotherWritersNumbersMayHaveBlankLinesForAnyColumn(String lines) {
+        for (String type : List.of("string", "long")) {
+            String name = type + lines.length();
+            cluster.client.create(name, table("id " + type));
+
+            assertThat(cluster.append(name, lines.replace('/', '\n')).rows()).isEqualTo(2);
+        }
     }
 
     @Test

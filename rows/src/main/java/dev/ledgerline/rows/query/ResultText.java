@@ -101,15 +101,30 @@ final class ResultText {
     /** Only the header can tell a row of null texts from an empty one, so the rows wait until one comes, or none. */
     private void printUpToNulls(ResultSet rows) throws SQLException, IOException {
         Path waiting = scratch.newPath();
+        long leadingNulls = 0;
+        String first = null;
         boolean hasNulls = false;
         try (Writer lines = Files.newBufferedWriter(waiting)) {
-            while (!hasNulls && rows.next()) {
+            while ((!hasNulls || first == null) && rows.next()) {
                 String line = rows.getString(1);
-                hasNulls = isOfNulls(line);
-                lines.append(line).append('\n');
+                hasNulls |= isOfNulls(line);
+                if (first != null) {
+                    lines.append(line).append('\n');
+                } else if (isOfNulls(line)) {
+                    leadingNulls++;
+                } else {
+                    first = line;
+                }
             }
         }
         out.append(csv.header(hasNulls)).append('\n');
+        String nulls = nullsAsCsv() + '\n';
+        for (long i = 0; i < leadingNulls; i++) {
+            out.append(nulls);
+        }
+        if (first != null) {
+            out.append(csv.asFirstLine(first, hasNulls)).append('\n');
+        }
         try (Reader lines = Files.newBufferedReader(waiting)) {
             lines.transferTo(out);
         }

@@ -16,16 +16,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Separated values under a header. An empty field is a missing value. */
 final class CsvFile extends TextFile {
     private static final int SAMPLE_ROWS = 50;
     private static final int UNNAMED = -1;
-
-    /** Tabs that start a line of a cell, as in a letter or a stack trace, follow no value of another row. */
-    private static final Pattern INDENT = Pattern.compile("[\r\n]\t+");
 
     private static final CsvFactory FORMAT = CsvFactory.builder()
             .enable(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL)
@@ -72,6 +68,7 @@ final class CsvFile extends TextFile {
             int[] columns = columns(names, cells);
             boolean hasNoQuotes = raw.at(line).stream().noneMatch(CsvFile::isQuoted);
             QueryMarks marks = new QueryMarks(names, line, raw, header);
+            StrayQuotes quotes = new StrayQuotes(layout.separator(), names, !hasNoQuotes, raw);
             boolean isHeaderBare = hasNoQuotes || marks.explainHeader();
             // A writer that quotes everything quotes missing values too.
             Cells.Blank blank = !isHeaderBare && quotesItsHeader(layout) ? Cells.Blank.NULL : Cells.Blank.EMPTY;
@@ -83,7 +80,7 @@ final class CsvFile extends TextFile {
                                 || !header.isRepeatedBy(row, names);
                 if (isData) {
                     marks.seeData(row, line);
-                    requireNoSwallowedRow(row, layout.separator());
+                    quotes.see(row, line);
                     pass(row, columns, blank, cells);
                 } else if (row.size() > 1 || columns.length == 1) {
                     skippedRows++;
@@ -92,11 +89,15 @@ final class CsvFile extends TextFile {
                     }
                 }
             }
-            QueryMarks.Doubt doubt = marks.standingDoubt();
-            if (doubt != null) {
-                line = doubt.line();
-                throw doubt.refusal();
-            }
+            refuse(marks.standingDoubt());
+            refuse(quotes.standingDoubt());
+        }
+    }
+
+    private void refuse(@Nullable Doubt doubt) {
+        if (doubt != null) {
+            line = doubt.line();
+            throw doubt.refusal();
         }
     }
 
@@ -109,24 +110,6 @@ final class CsvFile extends TextFile {
 
     private static boolean isQuoted(String rawField) {
         return rawField.strip().startsWith("\"");
-    }
-
-    /** Many writers of tabs and bars quote nothing, so two stray quotes would make one cell of all between them. */
-    private static void requireNoSwallowedRow(List<@Nullable String> row, char separator) {
-        if (separator != '\t' && separator != '|') {
-            return;
-        }
-        for (String field : row) {
-            if (field != null
-                    && field.indexOf(separator) >= 0
-                    && (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
-                    && field.chars().filter(letter -> letter == separator).count() >= row.size() - 1
-                    && INDENT.matcher(field).replaceAll("").indexOf(separator) >= 0) {
-                throw new BadValue("a cell opens with a quotation mark that closes on a later line, and seems to hold"
-                        + " other rows. If the mark is text, quote the cell and double the mark. Otherwise save the"
-                        + " file with commas.");
-            }
-        }
     }
 
     @Override

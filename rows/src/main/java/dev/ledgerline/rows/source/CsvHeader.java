@@ -114,10 +114,6 @@ final class CsvHeader {
                 .allMatch(column -> column.type() == Primitive.STRING || column.type() == Primitive.BINARY);
     }
 
-    boolean hasKnownColumn() {
-        return columns.stream().anyMatch(Optional::isPresent);
-    }
-
     private boolean mayBeValues(List<@Nullable String> row) {
         for (int i = 0; i < names.size(); i++) {
             String cell = row.get(i);

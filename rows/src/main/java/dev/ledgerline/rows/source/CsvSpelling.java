@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.source;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -15,6 +16,10 @@ public final class CsvSpelling {
 
     /** A file of one column has no comma to show that these are not its separator. */
     private static final String NEEDS_QUOTES_ALONE = NEEDS_QUOTES + "|[;|\\t]";
+
+    /** What pyarrow, R and others leave bare while they quote all names and texts. */
+    private static final Pattern NO_TEXT = Pattern.compile(
+            "(?i)-?(0|[1-9]\\d*)(\\.\\d+)?(e[-+]?\\d+)?|(\\d{4}-\\d\\d-|\\d\\d:)\\d\\d[-+:. TZ\\d]*|true|false|nan?|-?inf");
 
     private static final int NONE = -1;
 
@@ -50,6 +55,35 @@ public final class CsvSpelling {
     /** Otherwise the two marks look alike, and like the header of a writer that quotes everything. */
     boolean hasRoomForMarks() {
         return bare.length > 1;
+    }
+
+    /** Whether a row has a value that is no number, date, time or boolean. */
+    static boolean showsText(List<? extends @Nullable String> fields) {
+        return fields.stream()
+                .anyMatch(field -> field != null && !NO_TEXT.matcher(field).matches());
+    }
+
+    /** Respells the first row of texts that has a value, as {@link #firstLine} says, where the header calls for it. */
+    public String asFirstLine(String line, boolean aboveNulls) {
+        if (line.contains("\"") || !header(aboveNulls).equals(header(true))) {
+            return line;
+        }
+        return firstLine(Arrays.stream(line.split(",", -1))
+                .map(field -> field.isEmpty() ? null : field)
+                .toList());
+    }
+
+    /** Where a marked header may be another writer's, texts that all look like numbers get one pair of quotes. */
+    String firstLine(List<? extends @Nullable String> fields) {
+        if (hasRoomForMarks() || showsText(fields)) {
+            return line(fields);
+        }
+        return line(
+                fields,
+                IntStream.range(0, fields.size())
+                        .filter(i -> fields.get(i) != null)
+                        .findFirst()
+                        .orElse(NONE));
     }
 
     String line(List<? extends @Nullable String> fields) {

@@ -3,37 +3,28 @@ package dev.ledgerline.rows.source;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of one CSV file that would be skipped, were they not marked as in {@link CsvSpelling}. */
 final class QueryMarks {
-    /** What pyarrow, R and others leave bare while they quote all names and texts. */
-    private static final Pattern NO_TEXT = Pattern.compile(
-            "(?i)-?(0|[1-9]\\d*)(\\.\\d+)?(e[-+]?\\d+)?|(\\d{4}-\\d\\d-|\\d\\d:)\\d\\d[-+:. TZ\\d]*|true|false|nan?|-?inf");
-
     private final CsvSpelling spelling;
     private final RawLines raw;
     private final int width;
     private final boolean mayBeAllText;
     private final boolean isPlain;
     private final boolean isMarked;
-    private final boolean hasKnownColumn;
     private boolean isAboveNulls;
     private boolean hasData;
+    private boolean isFirstUnderHeader;
     private boolean hasText;
     private @Nullable Doubt doubt;
 
     /** Until the header or a row is spelled as {@code query} would not. */
     private boolean mayBeQuerys;
 
-    /** A skipped row that is data if {@code query} wrote the file. */
-    record Doubt(long line, BadValue refusal) {}
-
     QueryMarks(List<@Nullable String> names, long line, RawLines raw, CsvHeader header) throws IOException {
         this.raw = raw;
         mayBeAllText = header.mayBeAllText();
-        hasKnownColumn = header.hasKnownColumn();
         spelling = new CsvSpelling(names);
         width = names.size();
         isPlain = raw.spells(line, names, spelling.header(false));
@@ -49,24 +40,24 @@ final class QueryMarks {
 
     /** Each of several files that were joined has its own. */
     void seeHeader(List<@Nullable String> row, long line) throws IOException {
-        isAboveNulls = mayBeAllText && raw.spells(line, row, spelling.header(true));
+        isAboveNulls = raw.spells(line, row, spelling.header(true));
+        isFirstUnderHeader = true;
     }
 
     void seeData(List<@Nullable String> row, long line) throws IOException {
         if (isAboveNulls && mayBeQuerys) {
-            mayBeQuerys = raw.spells(line, row, spelling.line(row)) || isSpelledApart(row, line);
+            boolean isShownAsText = isFirstUnderHeader && raw.spells(line, row, spelling.firstLine(row));
+            mayBeQuerys = isShownAsText || raw.spells(line, row, spelling.line(row)) || isSpelledApart(row, line);
             hasData = true;
-            hasText = hasText
-                    || row.stream()
-                            .anyMatch(field ->
-                                    field != null && !NO_TEXT.matcher(field).matches());
+            hasText = hasText || isShownAsText || CsvSpelling.showsText(row);
         }
+        isFirstUnderHeader = false;
     }
 
-    /** After the last row. Another writer shows by its quotes, or by filling new columns with no text at all. */
+    /** After the last row. Another writer shows by its quotes, or by rows with no sign of text at all. */
     @Nullable
     Doubt standingDoubt() {
-        return mayBeQuerys && (hasKnownColumn || hasText || !hasData) ? doubt : null;
+        return mayBeQuerys && (hasText || !hasData) ? doubt : null;
     }
 
     /** Whether a row that looks empty is one of null texts. */

@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
@@ -116,23 +115,33 @@ class WholeFileTest {
         assertThatThrownBy(() -> readGzip(members.toByteArray())).hasMessageContaining("Unexpected data");
     }
 
-    @Test
-    void aQuotedCellBetweenTabsMayHaveIndentedLines() throws IOException {
-        assertThat(read("a long; b string", file("a→b~1→\"Dear Sir,~→thanks\""), TextOptions.DEFAULTS))
-                .singleElement()
-                .asString()
-                .contains("Dear Sir,\n\tthanks");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a→c→b~1→2→"Dear Sir,~→thanks"
+            "a"→"b"~1→"Dear Sir,~→thanks"
+            a→b~1→"Dear Sir,~→thanks~Ann"
+            a→b~1→"Dear Sir,~→thanks"~2→"two~lines"
+            a→b~1→"Dear Sir,~→thanks"~2→"pipe 7""\"
+            a→b~2→"pipe 7""\"~1→"Dear Sir,~→thanks"
+            """)
+    void aQuotedCellBetweenTabsMayHaveIndentedLines(String text) throws IOException {
+        assertThat(read("a long; b string; c long", file(text), TextOptions.DEFAULTS))
+                .anyMatch(row -> row.contains("Dear Sir,\n\tthanks"));
     }
 
-    @Test
-    @KnownBug("stray-quotes-between-tabs")
-    void strayQuotesInTheLastColumnJoinNoRows() throws IOException {
-        Path file = file("a→b~1→\"Big~→nut~→7\"");
-        try {
-            assertThat(read("a long; b string", file, TextOptions.DEFAULTS)).hasSize(3);
-        } catch (LedgerlineException refusal) {
-            assertThat(refusal).hasMessageContaining("quotation mark");
-        }
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a→b~1→\"Big~→nut~→7\"",
+                "a→b~1→\"Dear Sir,~→thanks\"",
+                "a→b~1→\"Big~~→7\"~2→5\" nut~3→\"Ann\"",
+                "a→b~1→\"Big~7\"→",
+                "a|b~1|\"Big~7\"|",
+                "a→c→b~1→2→\"Big~→→7\""
+            })
+    void strayQuotesInTheLastColumnJoinNoRows(String text) {
+        assertThatThrownBy(() -> read("a string; b string; c long", file(text), TextOptions.DEFAULTS))
+                .hasMessageContainingAll("line 2", "quotation mark", "with commas");
     }
 
     @ParameterizedTest
