@@ -16,4 +16,7 @@ That needs a file that holds its partition columns, as Ledgerline's do.
 **Why the rest is open.** Nothing that a catalog sends gives the client a NaN, or makes it map a file that has ids. Tables
 with `delta.enableIcebergCompatV2` have member ids, which the catalog keeps.
 
+**On Iceberg's own tables.** With Iceberg 1.12 on Spark and a Hadoop catalog, `add_files` of a file whose list has an id and whose element has none gives a table that fails with "is not in the store". Without the id it is read.
+Its `SingleValueParser` writes NaN as `"NaN"`, and then refuses that text, so no catalog that plans scans can send one.
+
 **Test.** `StockSparkTest.aPartitionWhoseValueIsNaNCanBeRead`. `aListInAFileFromAMappedDeltaTableCanBeRead` is expected to fail.

@@ -315,6 +315,36 @@ class PyIcebergTest(unittest.TestCase):
             else:
                 self.assertRaisesRegex(BadRequestError, "with another value", table.load().scan().to_arrow)
 
+    def test_null_counts_from_polars_neither_refuse_nor_confirm_a_null_partition(self) -> None:
+        for values in ([None, None, None], [None, "x"]):
+            table = Fixture({"part": "string"}, ["part"])
+            frame = pl.DataFrame({"part": values}, {"part": pl.String})
+            frame.write_parquet(table.folder / "a.parquet", data_page_size=1)
+            table.commit(table.folder / "a.parquet", None, {"part": None})
+
+            if "x" in values:
+                self.assertRaisesRegex(BadRequestError, "with another value", table.load().scan().to_arrow)
+            else:
+                self.assertEqual(table.load().scan().to_arrow()["part"].to_pylist(), values)
+
+    def test_a_filter_is_refused_where_a_false_null_count_would_hide_rows(self) -> None:
+        for values, kind, page_bytes in (
+            ([None, "x"], pl.String(), 1),
+            ([None, None, "x"], pl.String(), 1),
+            ([None, None], pl.Enum(["x"]), None),
+        ):
+            table = Fixture({"note": "string"}, [])
+            frame = pl.DataFrame({"note": values}, {"note": kind})
+            frame.write_parquet(table.folder / "a.parquet", data_page_size=page_bytes)
+            table.commit(table.folder / "a.parquet", None, {})
+            filtered = table.load().scan(row_filter="note = 'x'")
+
+            self.assertEqual(table.load().scan().to_arrow()["note"].to_pylist(), values)
+            if values == [None, "x"]:
+                self.assertRaisesRegex(BadRequestError, "false count of nulls", filtered.to_arrow)
+            else:
+                self.assertEqual(filtered.to_arrow().num_rows, values.count("x"))
+
     def test_true_decimal_bounds_confirm_a_partition_whose_pages_are_not_read(self) -> None:
         table = Fixture({"part": "decimal(30,2)"}, ["part"])
         values = pa.array([Decimal("-1.50")], pa.decimal128(30, 2))

@@ -244,6 +244,16 @@ class MisleadingFilesTest {
     }
 
     @Test
+    void aFileWhoseNullCountHidesValuesIsRefused() throws Exception {
+        Field note = Field.of("note", DataType.Primitive.STRING);
+        workspace.withLedger(ledger -> ledger.create(Workspace.TABLE, TableDefinition.of(List.of(note), List.of())));
+        Programs.withDeltaRs("write_notes.py", workspace.tableFolder().resolve("notes.parquet"));
+        add("notes.parquet", Map.of(), null);
+
+        assertThatThrownBy(workspace::export).hasMessageContaining("false count of nulls");
+    }
+
+    @Test
     void boundsThatAreValuesOfTheirFilesAreKept() throws IOException {
         commit("port=a%3Db", "DATE '2026-12-01' AS day", "CORRECTED", null);
         String first = workspace.files().firstKey();

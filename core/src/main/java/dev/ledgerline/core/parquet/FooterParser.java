@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TField;
@@ -51,6 +53,11 @@ final class FooterParser {
     /** The leaves of the wanted columns, by their place in a row group. */
     private final Map<Integer, Leaf> wanted = new HashMap<>();
 
+    /** The column of each leaf outside lists and maps, by its place. Readers skip row groups by no other. */
+    private final Map<Integer, String> filterable = new HashMap<>();
+
+    private final Set<String> boundedNulls = new HashSet<>();
+    private String column = "";
     private int leaves;
 
     private record Leaf(StoredScalar scalar, int levels) {}
@@ -111,7 +118,7 @@ final class FooterParser {
             throw new TException("The footer lacks its schema or its number of rows.");
         }
         // Engines know for themselves when the deprecated bounds can be used.
-        return new StoredFooter(schema, records, Origin.of(createdBy, metadata, false));
+        return new StoredFooter(schema, records, Origin.of(createdBy, metadata, false), boundedNulls);
     }
 
     private void node(int depth, boolean inWantedColumn, int levelsAbove) throws IOException, TException {
@@ -127,7 +134,11 @@ final class FooterParser {
         schema.add(element);
         boolean isWanted = inWantedColumn || (depth == 1 && columns.contains(element.getName()));
         int levels = depth == 0 ? 0 : Math.max(levelsAbove, levelsOf(element));
+        column = depth == 1 ? element.getName() : column;
         if (element.isSetType() && element.getNum_children() == 0) {
+            if (levels == 1) {
+                filterable.put(leaves, column);
+            }
             if (isWanted) {
                 wanted.put(leaves, new Leaf(StoredScalar.of(element), levels));
             }
@@ -152,11 +163,10 @@ final class FooterParser {
             }
             TList list = thrift.readListBegin();
             for (int place = 0; place < list.size; place++) {
-                Leaf leaf = wanted.get(place);
-                if (leaf == null) {
-                    TProtocolUtil.skip(thrift, list.elemType);
+                if (wanted.containsKey(place) || filterable.containsKey(place)) {
+                    columnChunk(place);
                 } else {
-                    columnChunk(leaf);
+                    TProtocolUtil.skip(thrift, list.elemType);
                 }
             }
         }
@@ -164,13 +174,35 @@ final class FooterParser {
     }
 
     /** The generated reader would insist on fields that some writers leave out. */
-    private void columnChunk(Leaf leaf) throws TException {
+    private void columnChunk(int place) throws TException {
         thrift.readStructBegin();
         for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
-            if (field.id == 3) {
-                ColumnMetaData chunk = new ColumnMetaData();
+            if (field.id != 3) {
+                TProtocolUtil.skip(thrift, field.type);
+                continue;
+            }
+            Leaf leaf = wanted.get(place);
+            ColumnMetaData chunk = new ColumnMetaData();
+            if (leaf == null) {
+                readCounts(chunk);
+            } else {
                 chunk.read(thrift);
                 chunks.accept(new StoredChunk(leaf.scalar, leaf.levels, chunk));
+            }
+            if (filterable.containsKey(place) && StoredChunk.hasBoundedNulls(chunk)) {
+                boundedNulls.add(filterable.get(place));
+            }
+        }
+        thrift.readStructEnd();
+    }
+
+    private void readCounts(ColumnMetaData chunk) throws TException {
+        thrift.readStructBegin();
+        for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
+            if (field.id == 5) {
+                chunk.setNum_values(thrift.readI64());
+            } else if (field.id == 12) {
+                chunk.setStatistics(new Statistics()).getStatistics().read(thrift);
             } else {
                 TProtocolUtil.skip(thrift, field.type);
             }

@@ -35,6 +35,8 @@ public record Hazard(int column, boolean isPartition, Cause cause, String proble
         SPELLING(Engine.values()),
         /** It harms only a filter on the column. */
         BOUNDS(Engine.values()),
+        /** Readers skip a row group that is falsely said to hold only nulls. It too harms only a filter. */
+        NULL_COUNT(Engine.values()),
         /** The file's statistics may rule it out. */
         CALENDAR(Engine.values()),
         /** Arrow decodes INT96 to nanoseconds, which overflow. The file's statistics may rule it out. */
@@ -61,6 +63,10 @@ public record Hazard(int column, boolean isPartition, Cause cause, String proble
     public boolean harms(Engine engine) {
         return cause.harmed.contains(engine)
                 && (!isPartition || engine == Engine.PYICEBERG || cause == Cause.OTHER_PARTITION);
+    }
+
+    public boolean harmsOnlyFilters() {
+        return cause == Cause.BOUNDS || cause == Cause.NULL_COUNT;
     }
 
     /** Whether the footer's bounds for the column may not be values of the table's type. */

@@ -32,7 +32,16 @@ public record StoredChunk(StoredScalar leaf, int levels, ColumnMetaData metadata
     }
 
     public boolean holdsOnlyNulls() {
-        return metadata.getNum_values() == nulls();
+        return metadata.getNum_values() == nulls() && !hasBoundedNulls(metadata);
+    }
+
+    /** Whether a chunk is said to hold only nulls, and yet has bounds. Polars counts each null once for every page. */
+    static boolean hasBoundedNulls(ColumnMetaData chunk) {
+        Statistics statistics = chunk.getStatistics();
+        return statistics != null
+                && chunk.getNum_values() > 0
+                && statistics.getNull_count() == chunk.getNum_values()
+                && (statistics.isSetMin_value() || statistics.isSetMax_value());
     }
 
     /** Orders the least value against a committed one. Empty if the footer has none of that kind. */
@@ -53,7 +62,7 @@ public record StoredChunk(StoredScalar leaf, int levels, ColumnMetaData metadata
     /** Whether the statistics show a value other than this partition value, which may be null. */
     public boolean contradicts(Vector values, int row) {
         if (!values.isPresent(row)) {
-            return !holdsOnlyNulls() && (nulls() >= 0 || bound(false) != null);
+            return nulls() < metadata.getNum_values() && (nulls() >= 0 || bound(false) != null);
         }
         OptionalInt low = compareMinimum(values, row);
         OptionalInt high = compareMaximum(values, row);

@@ -18,8 +18,9 @@ import shaded.parquet.org.apache.thrift.TException;
  * What the footer of a file in a store says, apart from its row groups.
  *
  * @param schema depth first, from its root
+ * @param boundedNulls the columns with a chunk that is said to hold only nulls, and yet has bounds
  */
-public record StoredFooter(List<SchemaElement> schema, long records, Origin origin) {
+public record StoredFooter(List<SchemaElement> schema, long records, Origin origin, Set<String> boundedNulls) {
     /** A limit on the schema for a process with little memory. */
     public static final int SMALL_SCHEMA_BYTES = 256 << 10;
 

@@ -13,6 +13,7 @@ import dev.ledgerline.core.parquet.Hazard;
 import dev.ledgerline.core.parquet.Hazards;
 import dev.ledgerline.core.parquet.HiveFolders;
 import dev.ledgerline.core.parquet.Int96Pages;
+import dev.ledgerline.core.parquet.NullCounts;
 import dev.ledgerline.core.parquet.Pages;
 import dev.ledgerline.core.parquet.StoredChunk;
 import dev.ledgerline.core.parquet.StoredFooter;
@@ -112,7 +113,13 @@ final class ReaderCheck {
             StoredFooter footer = footerOf(files, row, comparedColumns, bounds.andThen(stored));
             List<Hazard> found =
                     footer == null ? List.of() : stored.addedTo(hazards.standing(hazards.of(footer), files, row));
-            requireNoHazard(found, files, row);
+            requireNoHazard(
+                    footer == null
+                            ? found
+                            : NullCounts.addedTo(
+                                    found, table, footer, pages, files.sizes().get(row)),
+                    files,
+                    row);
             if (!bounds.areTight()) {
                 loose.accept(row);
             }

@@ -19,8 +19,9 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
 
 /**
- * A copy of a file under another footer, for the two declarations that DuckDB misreads. It would round a decimal of over
- * 38 digits, which the copy declares as bytes, and it would unwrap the elements of an old list of structs with one field.
+ * A copy of a file under another footer, for the declarations that DuckDB misreads. It would round a decimal of over 38
+ * digits, which the copy declares as bytes, and it would unwrap the elements of an old list of structs with one field.
+ * It does not read a chunk that is said to hold only nulls, so the copy has no statistics where that may be false.
  */
 final class AmendedCopy {
     private AmendedCopy() {}
@@ -53,6 +54,10 @@ final class AmendedCopy {
         Path copy = scratch.newPath();
         try (OutputStream out = Files.newOutputStream(copy)) {
             FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(RawFooter.bytesOf(file.path())));
+            footer.getRow_groups().stream()
+                    .flatMap(group -> group.getColumns().stream())
+                    .filter(chunk -> file.layout().doubtsNulls() && chunk.isSetMeta_data())
+                    .forEach(chunk -> chunk.getMeta_data().unsetStatistics());
             ByteArrayOutputStream amended = new ByteArrayOutputStream();
             Util.writeFileMetaData(footer.setSchema(schema), amended);
             Files.copy(file.path(), out);

@@ -18,8 +18,12 @@ import org.apache.parquet.format.SchemaElement;
  * @param name what messages call it, since {@code path} may be a copy
  */
 public record ParquetFile(Path path, String name, Layout layout) {
-    /** Equal for files that store the same columns in the same way. The schema is depth first, from its root. */
-    public record Layout(List<SchemaElement> schema, Origin origin) {
+    /**
+     * Equal for files that store the same columns in the same way. The schema is depth first, from its root.
+     *
+     * @param doubtsNulls whether a chunk that is said to hold only nulls may hold values
+     */
+    public record Layout(List<SchemaElement> schema, Origin origin, boolean doubtsNulls) {
         /** Equal for files that DuckDB can read some columns of together. It finds them by name, in any letter case. */
         Object likeness(Predicate<String> isRead) {
             Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -39,9 +43,9 @@ public record ParquetFile(Path path, String name, Layout layout) {
             return needsCopy() ? this : List.of(columns, origin);
         }
 
-        private boolean needsCopy() {
+        boolean needsCopy() {
             try {
-                return !AmendedCopy.amend(schema).equals(schema);
+                return doubtsNulls || !AmendedCopy.amend(schema).equals(schema);
             } catch (RuntimeException malformed) {
                 // The file's own group refuses it by name.
                 return true;

@@ -113,9 +113,9 @@ public final class ParquetGroup {
      */
     public String source() {
         if (paths == null) {
-            List<SchemaElement> stored = files.get(0).layout().schema();
-            List<SchemaElement> amended = AmendedCopy.amend(stored);
-            boolean copies = !amended.equals(stored);
+            ParquetFile.Layout layout = files.get(0).layout();
+            List<SchemaElement> amended = AmendedCopy.amend(layout.schema());
+            boolean copies = layout.needsCopy();
             paths = engine.fileList(files.stream()
                     .map(file -> copies ? AmendedCopy.of(file, amended, engine.scratch()) : file.path())
                     .toList());

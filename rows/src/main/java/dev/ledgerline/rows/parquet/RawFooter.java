@@ -39,6 +39,9 @@ public final class RawFooter {
     private final Map<String, String> metadata = new HashMap<>();
     private String createdBy = "";
     private boolean hasOnlyDeprecatedBounds;
+    private boolean hasBounds;
+    private boolean hasGroupOfNulls;
+    private boolean hasBoundedNulls;
 
     public static final class RowGroup {
         /** One for each leaf of the schema. */
@@ -58,6 +61,7 @@ public final class RawFooter {
         public @Nullable ByteBuffer maximum;
 
         private boolean hasDeprecatedBounds;
+        private long values;
     }
 
     private interface Step {
@@ -113,8 +117,9 @@ public final class RawFooter {
     }
 
     public ParquetFile.Layout layout() {
-        return new ParquetFile.Layout(
-                schema, Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds || !hasColumnOrders));
+        Origin origin = Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds || !hasColumnOrders);
+        boolean doubtsNulls = hasBoundedNulls || (hasGroupOfNulls && !hasBounds && createdBy.startsWith("Polars"));
+        return new ParquetFile.Layout(schema, origin, doubtsNulls && !origin.hasReliableStatistics());
     }
 
     /** The bytes that end a file after a footer of this length. */
@@ -183,9 +188,20 @@ public final class RawFooter {
                 default -> skip(field);
             }
         });
-        Step column = () -> onlyField(12, statistics);
+        Step column = () -> fields(field -> {
+            switch (field.id) {
+                case 5 -> chunk.values = thrift.readI64();
+                case 12 -> statistics.run();
+                default -> skip(field);
+            }
+        });
         onlyField(3, column);
         hasOnlyDeprecatedBounds |= chunk.hasDeprecatedBounds && chunk.minimum == null;
+        boolean isBounded = chunk.minimum != null || chunk.maximum != null;
+        boolean isOfNulls = chunk.nulls != null && chunk.values > 0 && chunk.nulls == chunk.values;
+        hasBounds |= isBounded;
+        hasGroupOfNulls |= isOfNulls;
+        hasBoundedNulls |= isBounded && isOfNulls;
         return chunk;
     }
 

@@ -11,6 +11,7 @@ import dev.ledgerline.rows.TestCluster;
 import dev.ledgerline.rows.append.AppendOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -123,6 +124,21 @@ class ForeignStatisticsTest {
                         "parquet-cpp-arrow version 10.0.1", Map.of(), strings(), firstBatch, text("a"), text("z")));
 
         assertFindsOne("v = 'z'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aFalseCountOfNullsMakesNoValueNull(int pages) throws IOException {
+        cluster.client.create("sound", Schemas.table("v string"));
+        cluster.putParquet("sound", "a.parquet", "FROM (VALUES (NULL), ('x')) t(v)");
+        byte[] sound = Files.readAllBytes(Path.of(cluster.store("sound").location(), "a.parquet"));
+
+        register("string", OneColumnFile.withNullsCounted(pages, sound));
+        cluster.rows.append(
+                "sound", List.of(Path.of(cluster.store("t").location(), "a.parquet")), AppendOptions.DEFAULTS);
+
+        assertFindsOne("v = 'x'", "v IS NULL", "v IS NOT NULL");
+        assertThat(cluster.select("FROM sound")).containsExactlyInAnyOrder("(x,)", "(NULL,)");
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.ledgerline.rows.data;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,6 +41,27 @@ final class OneColumnFile {
         return of("parquet-mr version 1.15.2", Map.of(), column, statistics, values);
     }
 
+    /** A file that DuckDB wrote, under the footer of a writer that counts each null once for every page. */
+    static ByteBuffer withNullsCounted(int times, byte[] whole) throws IOException {
+        int trailer = whole.length - 8;
+        int start =
+                trailer - ByteBuffer.wrap(whole).order(ByteOrder.LITTLE_ENDIAN).getInt(trailer);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(whole, start, trailer - start));
+        Statistics statistics = footer.row_groups.get(0).columns.get(0).meta_data.statistics;
+        statistics.setNull_count(times * statistics.null_count);
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        file.write(whole, 0, start);
+        return end(file, footer.setCreated_by("Polars"));
+    }
+
+    private static ByteBuffer end(ByteArrayOutputStream file, FileMetaData footer) throws IOException {
+        int start = file.size();
+        Util.writeFileMetaData(footer, file);
+        file.write(littleEndian(4).putInt(file.size() - start).array());
+        file.write(MAGIC);
+        return ByteBuffer.wrap(file.toByteArray());
+    }
+
     /** The values are in Parquet's plain encoding, less the length before a byte array. */
     static ByteBuffer of(
             String createdBy,
@@ -64,8 +86,7 @@ final class OneColumnFile {
                 file);
         page.writeTo(file);
 
-        int end = file.size();
-        int bytes = end - MAGIC.length;
+        int bytes = file.size() - MAGIC.length;
         ColumnMetaData chunk = new ColumnMetaData(
                         column.getType(),
                         List.of(Encoding.PLAIN),
@@ -79,16 +100,13 @@ final class OneColumnFile {
         RowGroup rows = new RowGroup(List.of(new ColumnChunk(0).setMeta_data(chunk)), bytes, values.length);
         List<SchemaElement> schema = List.of(
                 new SchemaElement("row").setNum_children(1), column.setRepetition_type(FieldRepetitionType.REQUIRED));
-        Util.writeFileMetaData(
+        return end(
+                file,
                 new FileMetaData(1, schema, values.length, List.of(rows))
                         .setCreated_by(createdBy)
                         .setKey_value_metadata(metadata.entrySet().stream()
                                 .map(entry -> new KeyValue(entry.getKey()).setValue(entry.getValue()))
                                 .toList())
-                        .setColumn_orders(List.of(ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
-                file);
-        file.write(littleEndian(4).putInt(file.size() - end).array());
-        file.write(MAGIC);
-        return ByteBuffer.wrap(file.toByteArray());
+                        .setColumn_orders(List.of(ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))));
     }
 }

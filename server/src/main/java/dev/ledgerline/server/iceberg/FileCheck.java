@@ -9,6 +9,7 @@ import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.parquet.Hazard;
 import dev.ledgerline.core.parquet.Hazards;
 import dev.ledgerline.core.parquet.Int96Pages;
+import dev.ledgerline.core.parquet.NullCounts;
 import dev.ledgerline.core.parquet.Pages;
 import dev.ledgerline.core.parquet.StoredFooter;
 import dev.ledgerline.core.parquet.StoredPartitions;
@@ -118,7 +119,7 @@ final class FileCheck {
         return hazard.harms(engine)
                 && (hazard.cause() == Hazard.Cause.SPELLING
                         || filtered.get(hazard.column())
-                        || (selected.get(hazard.column()) && hazard.cause() != Hazard.Cause.BOUNDS));
+                        || (selected.get(hazard.column()) && !hazard.harmsOnlyFilters()));
     }
 
     private Map<RunId, CheckedRows> check(Collection<Selection> files) {
@@ -297,7 +298,8 @@ final class FileCheck {
                 if (!file.counted) {
                     file.passed.addRecordCount(file.row, footer.records());
                 }
-                file.passed.add(file.row, gaps.with(stored.addedTo(standing(gaps.hazards(), file))));
+                List<Hazard> found = stored.addedTo(standing(gaps.hazards(), file));
+                file.passed.add(file.row, gaps.with(NullCounts.addedTo(found, definition, footer, pages, file.size)));
             }
         });
         batch.clear();

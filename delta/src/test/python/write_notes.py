@@ -1,0 +1,7 @@
+"""Writes one null and one text. Polars counts the null once for each of the two pages."""
+
+import sys
+
+import polars as pl
+
+pl.DataFrame({"note": [None, "x"]}).write_parquet(sys.argv[1], data_page_size=1)

@@ -1,0 +1,19 @@
+# False null counts from Polars made values null
+
+Fixed. Breaks W2, E11 and D8.
+
+**Found by** the author, from a lead that a sound partition of nulls was refused.
+
+**How it showed.** Polars 1.44 wrote 240,000 rows as one row group, with every second value null. `append`, `--register`, `query` and `verify --data` read all values as null, so an append lost them.
+A filter in PyIceberg found none. A stored partition column of only nulls was refused, and one with values passed for null.
+
+**Cause.** Polars counts the nulls of a dictionary column once for each page, which needs a `row_group_size` or `data_page_size` other than its default. Where that comes to the number of values, DuckDB does not read the chunk, and other readers skip it in filters.
+
+**Fix.** Such a chunk still has bounds, which gives it away. The row commands read a copy of the file without statistics. The catalog and the export read the chunk's pages, and refuse a filter on the column, or the export, if it has a value.
+A partition column whose count is too high, or has bounds beside it, is compared by its pages. The Spark connector already skips nothing by such a writer's footers.
+
+**Test.** `ForeignStatisticsTest.aFalseCountOfNullsMakesNoValueNull`, `MisleadingFilesTest.aFileWhoseNullCountHidesValuesIsRefused`,
+`test_a_filter_is_refused_where_a_false_null_count_would_hide_rows` and `test_null_counts_from_polars_neither_refuse_nor_confirm_a_null_partition`.
+
+**Cost.** A sound `Enum` column of only nulls has bounds too, so its file is copied to be read. Inside a struct its pages are not checked, and a filter on it is refused.
+The catalog and the export miss a false count if Polars was also told to write no bounds, and `verify --data` gives no notice of these files.
