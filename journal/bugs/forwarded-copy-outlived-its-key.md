@@ -19,6 +19,3 @@ names its table, so a late copy drops no other.
 
 **Cost.** A keyed write that meets the forgetting of keys is sent once more, and that forgetting ends its slot. Messages between coordinators gain
 a field, which release 0.2 neither sends nor heeds.
-
-**What is left.** By reading: the refusal of a create or drop is kept among a name's last 256 refusals, and whether it was pushed out is judged
-only before the request is passed on.

@@ -55,6 +55,11 @@ public sealed interface Request {
         return this;
     }
 
+    /** The same for a delivery that follows one which may have landed. */
+    default Request repeatedAt(long slot) {
+        return checkedAt(slot);
+    }
+
     /** Answered with the id of the table that this key has created, now or before. */
     record Create(
             String key,
@@ -108,6 +113,12 @@ public sealed interface Request {
 
         @Override
         public Request checkedAt(long slot) {
+            // A key that was minted here has no other copy yet.
+            return commit.options().idempotencyKey() == null ? this : repeatedAt(slot);
+        }
+
+        @Override
+        public Request repeatedAt(long slot) {
             return new Commit(commit.checkedAt(slot), findings);
         }
 

@@ -83,18 +83,17 @@ public final class Router {
 
     /** Like {@link #ask}, but leaves the wait to the caller. */
     public Pending<Request.Answer> begin(Request request) {
-        return begin(request, () -> {});
+        return begin(request, unansweredNanos -> {});
     }
 
-    /** The same with a {@code check} that runs before each attempt, and may refuse it for its age. */
-    public Pending<Request.Answer> begin(Request request, Runnable check) {
+    public Pending<Request.Answer> begin(Request request, AgeCheck check) {
         Delivery delivery = new Delivery(request, check);
         return delivery.attempt(head.peek()).recovering(LedgerlineException.class, e -> {
             // "Nothing was written" would be true only of the last attempt. A conflict alone is sure to have
             // come
             // after the look for its key.
             boolean tellsNothing = e.code() != ErrorCode.CONFLICT && e.code() != ErrorCode.OUTCOME_UNKNOWN;
-            throw delivery.inDoubt && tellsNothing ? outcomeUnknown(e.detail()) : e;
+            throw delivery.unansweredNanos != null && tellsNothing ? outcomeUnknown(e.detail()) : e;
         });
     }
 
@@ -210,12 +209,12 @@ public final class Router {
 
     private final class Delivery {
         private final Request request;
-        private final Runnable check;
+        private final AgeCheck check;
         private final long deadline = platform.nanoTime() + PATIENCE.toNanos();
-        private boolean inDoubt;
+        private @Nullable Long unansweredNanos;
         private int repeats;
 
-        Delivery(Request request, Runnable check) {
+        Delivery(Request request, AgeCheck check) {
             this.check = check;
             this.request = request;
         }
@@ -240,22 +239,26 @@ public final class Router {
         }
 
         private Pending<Request.Answer> deliver(TableState state) {
-            check.run();
+            check.run(unansweredNanos);
             Entry.Fence sequencer = state.sequencer();
             if (!head.leads(state)) {
                 // One of an older format could not read the request, and the fence shuts it out for good.
                 if (sequencer != null
                         && succession.canCall(sequencer.address())
                         && sequencer.format() >= Envelope.FORMAT_VERSION) {
-                    return forward(sequencer, request.checkedAt(state.slot()));
+                    return forward(sequencer, checkedAt(state.slot()));
                 }
                 takeOver(state);
             }
             // The check must be as of a slot of the leader's term.
             Leader leader = currentLeader.current();
             long slot = head.peek().slot();
-            check.run();
-            return carryOut(request.checkedAt(slot), leader);
+            check.run(unansweredNanos);
+            return carryOut(checkedAt(slot), leader);
+        }
+
+        private Request checkedAt(long slot) {
+            return unansweredNanos == null ? request.checkedAt(slot) : request.repeatedAt(slot);
         }
 
         private Pending<Request.Answer> forward(Entry.Fence sequencer, Request checked) {
@@ -296,7 +299,7 @@ public final class Router {
             } catch (PeerUnreachableException e) {
                 problem = String.valueOf(e.getMessage());
             }
-            inDoubt = true;
+            unansweredNanos = Objects.requireNonNullElse(unansweredNanos, startNanos);
             // Behind a fence, the copy that it may hold can do nothing more, and sending another is safe.
             throw succession.depose(sequencer, startNanos) ? new NotSequencerException() : outcomeUnknown(problem);
         }

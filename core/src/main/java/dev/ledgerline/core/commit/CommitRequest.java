@@ -78,10 +78,8 @@ public record CommitRequest(
     }
 
     public CommitRequest checkedAt(long slot) {
-        return options.idempotencyKey() == null
-                ? this
-                : new CommitRequest(
-                        tableId, change, options, key, alteration, restoredVersion, merge, imported, columns, slot);
+        return new CommitRequest(
+                tableId, change, options, key, alteration, restoredVersion, merge, imported, columns, slot);
     }
 
     public CommitRequest importing() {

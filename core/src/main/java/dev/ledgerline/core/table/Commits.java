@@ -159,7 +159,7 @@ final class Commits {
 
     long adopt(Change change, CommitOptions options) {
         CommitRequest request = CommitRequest.of(table.current().id(), change, options, storage.platform());
-        return router.send(new Request.Commit(request.importing()));
+        return versionOf(request.importing());
     }
 
     long alter(TableChange change, CommitOptions options) {

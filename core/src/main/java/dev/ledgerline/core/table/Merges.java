@@ -202,7 +202,8 @@ public final class Merges {
 
     public void abandon(String id) {
         RunId merge = parse(id);
-        router.send(new Request.AbandonMerge(requireKnown(merge).id(), merge));
+        router.begin(new Request.AbandonMerge(requireKnown(merge).id(), merge), RequestAge.checkFor(table))
+                .finish();
     }
 
     /** Keeps a task, of a merge or a compaction, with its worker for another {@link Lease#DURATION}. */

@@ -2,6 +2,7 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.cluster.AgeCheck;
 import dev.ledgerline.core.cluster.NameRefusal;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
@@ -12,7 +13,7 @@ import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a keyed write out once it is so old that the key of another copy of it may have been forgotten. */
+/** Keeps a write out once it is so old that the key of another copy of it may have been forgotten. Without a key of the caller's, the only other copy is one that this process sent. */
 final class RequestAge {
     /** Or a table that keeps its keys for no time could take no keyed write. */
     private static final Duration ALWAYS_YOUNG = Duration.ofSeconds(2);
@@ -20,9 +21,10 @@ final class RequestAge {
     private RequestAge() {}
 
     /** For each delivery to a sequencer, since this process may have been paused after the last. */
-    static Runnable checkFor(TableLog table) {
-        return () -> {
-            Long sentNanos = Objects.requireNonNull(table.pin()).sentNanos();
+    static AgeCheck checkFor(TableLog table) {
+        return unansweredNanos -> {
+            Long keyedNanos = Objects.requireNonNull(table.pin()).sentNanos();
+            Long sentNanos = keyedNanos == null ? unansweredNanos : keyedNanos;
             TableState state = table.head().peek();
             if (sentNanos == null || !state.exists()) {
                 return;
@@ -40,8 +42,9 @@ final class RequestAge {
      *
      * @param refusal null if it cannot conflict
      */
-    static Runnable checkForName(TableLog table, @Nullable Long sentNanos, @Nullable NameRefusal refusal) {
-        return () -> {
+    static AgeCheck checkForName(TableLog table, @Nullable Long keyedNanos, @Nullable NameRefusal refusal) {
+        return unansweredNanos -> {
+            Long sentNanos = keyedNanos == null ? unansweredNanos : keyedNanos;
             TableState state = table.head().peek();
             Identity identity = state.identity();
             if (sentNanos == null || identity == null) {

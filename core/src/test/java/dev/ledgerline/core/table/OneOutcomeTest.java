@@ -197,6 +197,70 @@ class OneOutcomeTest {
         assertThat(sequencer.version()).isEqualTo(4);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"commit", "rewrite", "restore", "opening"})
+    void aWriteWithoutAKeyIsNotSentAgainOnceItsOwnMayBeForgotten(String kind) {
+        follower.assertCurrent();
+        loseNextReply(() -> {
+            sequencer.send(Edit.add("later", 1), CommitOptions.NONE);
+            outliveKeys();
+        });
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> {
+            switch (kind) {
+                case "commit" -> follower.send(Edit.add("a", 1), CommitOptions.NONE);
+                case "rewrite" -> follower.send(Edit.remove("file-1"), CommitOptions.NONE);
+                case "restore" -> follower.table().restore(1, CommitOptions.NONE);
+                default -> follower.table().merges().open(MERGE);
+            }
+        });
+        assertThat(sequencer.version()).isEqualTo(kind.equals("opening") ? 3 : 4);
+    }
+
+    @Test
+    void norIfItsRepeatIsHeldUpOnItsWayToTheNextSequencer() {
+        Cluster.Node successor = cluster.start("successor");
+        follower.assertCurrent();
+        loseNextReply(() -> {
+            successor.table().router().takeOver(successor.table().log().current());
+            holdUpNextCall(() -> {
+                successor.send(Edit.remove("a"), CommitOptions.NONE);
+                successor.table().checkpoint(false);
+                cluster.clock.advance(Cluster.DEFINITION.keyRetention().multipliedBy(2));
+                successor.ledger.compactDue(Compactor.Size.SMALL);
+            });
+        });
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> follower.send(Edit.add("a", 1), CommitOptions.NONE));
+        assertThat(successor.files(At.newest())).doesNotContainKey("a");
+    }
+
+    @Test
+    void aYoungOneIsSentAgainAndKnown() {
+        follower.assertCurrent();
+        loseNextReply(() -> cluster.clock.advance(Duration.ofSeconds(10)));
+
+        assertThat(follower.send(Edit.add("a", 1), CommitOptions.NONE)).isEqualTo(3);
+        assertThat(follower.version()).isEqualTo(3);
+    }
+
+    @Test
+    void aWriteWithoutAKeyMayTakeAnyTimeIfItIsSentOnce() {
+        follower.assertCurrent();
+        holdUpNextCall(this::outliveTheKeyOfAFileThatIsRemoved);
+
+        assertThat(follower.send(Edit.add("b", 1), CommitOptions.NONE)).isEqualTo(5);
+    }
+
+    private void loseNextReply(Runnable meanwhile) {
+        follower.link = delivery -> {
+            follower.link = Cluster.Delivery::arrive;
+            delivery.arrive();
+            meanwhile.run();
+            throw new PeerUnreachableException("The reply was lost.");
+        };
+    }
+
     @Test
     void aYoungWriteLandsThoughItsCoordinatorHasNotSeenKeysBeingForgotten() {
         follower.assertCurrent();
@@ -352,6 +416,10 @@ class OneOutcomeTest {
     private void outliveTheKeyOfAFileThatIsRemoved() {
         sequencer.send(Edit.add("a", 1), KEYED);
         sequencer.send(Edit.remove("a"), CommitOptions.NONE);
+        outliveKeys();
+    }
+
+    private void outliveKeys() {
         sequencer.table().checkpoint(false);
         cluster.clock.advance(Cluster.DEFINITION.keyRetention().multipliedBy(2));
         sequencer.ledger.compactDue(Compactor.Size.SMALL);
