@@ -1,6 +1,6 @@
 # A backup that replaced a served table's folder got commits behind a hole
 
-Partly fixed: in directories, for a folder that is replaced whole. Not listed before. Breaks B3, B7 and O6.
+Fixed, except for a restore in place that a commit overlaps, and for reads on S3. Not listed before. Breaks B3, B7 and O6.
 
 **Found by** the independent test of the operator's procedures, and three more ways by the independent test of the first fix.
 
@@ -19,16 +19,26 @@ finds no such file and fails. A new folder can get the inode of a removed one, s
 changed, and the last confirmed slot is gone or of another term than the state knows, it is a copy. Either way the coordinator forgets the
 table. The request that finds this gets `busy`, or `outcome_unknown`.
 
+A restore in place, as by `rsync -a --delete`, keeps the folder and slot 0, and a sequencer went on behind the hole. Now it reads the slot
+before its own, ahead of the create, and looks for it again before it answers. If that is absent above the floor, the term ends, and writes get
+`corrupt` until the slot is back or the coordinator is restarted. It does not start afresh by itself, because a lost slot looks the same, and
+would then be forgotten in silence. If another slot has the place, or the log's end is younger than the known state, it does. Takeovers
+make the same check, and in a directory so do roots and probes.
+
 **Test.** `ReplacedFolderTest`, in a real directory, and `CopiedFolderTest`. The script that first showed the bug takes that one `busy` for a
 failure, so a copy of it asks a second time.
 
 **Cost.** Three `stat` calls for each probe and five for each slot, not timed. After a `chown` or the like, also a read of the last slot, until
 the table is next loaded. A file system that gives a folder a new inode or device number, as a new mount can, costs one such refusal a table.
+The check for a restore in place reads each slot once more in a directory, and adds an `open` to each probe. On S3 it adds a HEAD beside the
+marker's GET, and a GET before the first slot after a second's pause. A sequencer whose last slot is lost stops, where it used to go on and might
+have got a checkpoint past the hole.
 
 **Tried and failed.** The date of slot 0 alone, with the last slot compared to a cached one: hard links share the date, and a miss of the cache
 compared the slot with itself.
 
-**What is left.** A restore in place that keeps the folder and slot 0, as `rsync -a --delete` does, looks like the loss of the last slots. A
-sequencer goes on behind the hole (an expected failure in `CopiedFolderTest`). A write that is held up while the folder is removed and copied
-anew under its own name, not renamed, can meet a half-made copy. On S3 a backup brings the term's marker with it, so the coordinators must be
-stopped there, as the manual says.
+**What is left.** If a commit lands between the tool's listing and its deletes, its slot stays, and the sequencer goes on from that (an expected
+failure in `CopiedFolderTest`). Only a listing of the whole log for each commit would see that hole. A slot that is under way, or on S3 follows
+another within a second, is written behind the hole, though not acknowledged, and the restore must be repeated. Until its restart a coordinator
+serves the undone versions, on S3 even once another has gone on from the backup. A write that is held up while the folder is removed and copied
+anew under its own name, not renamed, can meet a half-made copy. So the coordinators must still be stopped, as the manual says.

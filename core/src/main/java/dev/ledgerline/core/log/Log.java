@@ -107,6 +107,15 @@ public final class Log {
         }
     }
 
+    /** The number of the last existing slot, or -1 if there is none from {@code first} on. */
+    public long lastStored(long first) {
+        long last = -1;
+        for (List<Long> page = list(first, LISTED_SLOTS); !page.isEmpty(); page = list(last + 1, LISTED_SLOTS)) {
+            last = page.get(page.size() - 1);
+        }
+        return last;
+    }
+
     /** Whether the store holds the slot now, whatever this process remembers. */
     public boolean isStored(long number) {
         return watched(() -> store.size(nameOf(number)) >= 0);
@@ -177,18 +186,45 @@ public final class Log {
      * @param isSequencer tells the term that was in force at that slot
      */
     public void checkCopy(long number, LongPredicate isSequencer) {
-        if (number < 0 || !origin.hasArrivedAgain()) {
-            return;
+        if (number >= 0 && origin.hasArrivedAgain() && !isAsKnown(number, isSequencer)) {
+            origin.abandon();
         }
+    }
+
+    /**
+     * Whether a slot that this process has confirmed or served can be built on. It cannot if it has been lost, or undone
+     * by a restore in place. If another has its place, the origin is given up.
+     *
+     * @param isSequencer tells the term that was in force at that slot
+     */
+    public boolean canBuildOn(long number, LongPredicate isSequencer) {
+        if (number < 0 || isAsKnown(number, isSequencer) || floor() > number) {
+            return true;
+        }
+        if (isStored(number) && !isAsKnown(number, isSequencer) && floor() <= number) {
+            origin.abandon();
+        }
+        return false;
+    }
+
+    /** Like {@link #canBuildOn}, but throws {@code busy} or {@link CorruptException} if not. */
+    public void requireBase(long number, LongPredicate isSequencer) {
+        if (!canBuildOn(number, isSequencer)) {
+            origin.requireNotGone();
+            throw CorruptException.missing(nameOf(number));
+        }
+    }
+
+    private boolean isAsKnown(long number, LongPredicate isSequencer) {
         try {
             Slot known = cached(number);
             Slot stored = readStored(number);
-            if (stored == null
-                    || !(isSequencer.test(stored.term()) || (known != null && known.term() == stored.term()))) {
-                origin.abandon();
-            }
+            return stored != null
+                    && (isSequencer.test(stored.term())
+                            || (known == null ? isVoid(stored, 0) : known.term() == stored.term()));
         } catch (CorruptException e) {
             // Damage does not show whose slot it was.
+            return true;
         }
     }
 

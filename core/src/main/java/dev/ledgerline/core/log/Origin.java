@@ -163,12 +163,12 @@ public final class Origin {
         }
     }
 
-    /** A file that fails twice, in a folder that can be listed, counts as lost: a table can do without slot 0. */
+    /** A file that fails twice, in a store that answers otherwise, counts as lost: a table can do without slot 0. */
     private static <T> @Nullable T readFirst(Store store, Supplier<@Nullable T> read) {
         try {
             return read.get();
         } catch (StoreException e) {
-            if (store.isRemote() || store.list(Log.SLOTS, "", 1).isEmpty()) {
+            if (e.isUnanswered() || !answersOtherwise(store)) {
                 throw e;
             }
         }
@@ -177,5 +177,11 @@ public final class Origin {
         } catch (StoreException again) {
             return null;
         }
+    }
+
+    private static boolean answersOtherwise(Store store) {
+        return store.isRemote()
+                ? store.list(Log.SLOTS, Log.nameOf(0), 1).stream().anyMatch(name -> store.size(name) >= 0)
+                : !store.list(Log.SLOTS, "", 1).isEmpty();
     }
 }

@@ -80,10 +80,10 @@ public final class Roots {
             throw new IllegalArgumentException("a root must have the log's layout");
         }
         TableState root = state.withUpkeep(state.upkeep().checkpointed(state.version(), state.slot()));
-        origin.publish(
-                RootName.of(root).objectName(),
-                Envelope.ROOT.seal(root, origin.known()),
-                () -> log.checkCopy(state.slot(), state::isSequencedBy));
+        origin.publish(RootName.of(root).objectName(), Envelope.ROOT.seal(root, origin.known()), () -> {
+            log.checkCopy(state.slot(), state::isSequencedBy);
+            log.requireBase(state.slot(), state::mayEndWith);
+        });
         return root;
     }
 

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.replay.StoreDates;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.snapshot.Storage;
@@ -41,6 +42,11 @@ final class Arrival {
     private long grewMillis;
     private long refusedUntilNanos;
 
+    /** The slot of a root that came before its log, and the last slot that has been seen to come since. */
+    private long awaitedSlot = -1;
+
+    private long copiedSlot = -1;
+
     Arrival(Storage storage, Log log) {
         this.store = storage.store();
         this.log = log;
@@ -54,6 +60,7 @@ final class Arrival {
         if (isLive || end.identity() == null) {
             return end;
         }
+        followLogToRoot();
         if (known.identity() == null) {
             long waitMillis = meet(end);
             if (waitMillis > 0 && !isGrowing(end)) {
@@ -79,8 +86,13 @@ final class Arrival {
         long firstMillis = log.origin().arrivedMillis().orElse(nowMillis);
         long began = Math.min(firstMillis, nowMillis);
         boolean looksCopied = predates(end, began) && firstMillis - nowMillis < SKEW.toMillis();
-        long lastMillis =
-                looksCopied ? store.arrivedMillis(Log.nameOf(end.slot())).orElse(-1) : -1;
+        long lastMillis = looksCopied ? arrivalOf(Log.nameOf(end.slot())) : -1;
+        // Tools copy in name order, which brings the roots first. Cleanup never takes the slot of a root that it keeps.
+        boolean lacksSlot = looksCopied && lastMillis < 0;
+        long lastCopied = lacksSlot ? log.lastStored(0) : end.slot();
+        if (lacksSlot) {
+            lastMillis = arrivalOf(lastCopied < 0 ? RootName.of(end).objectName() : Log.nameOf(lastCopied));
+        }
         synchronized (this) {
             if (seenSlot < 0) {
                 isLive = lastMillis < 0;
@@ -88,10 +100,42 @@ final class Arrival {
                 seenMillis = end.timeMillis();
                 beganMillis = began;
                 grewMillis = Math.min(lastMillis, nowMillis);
+                awaitedSlot = end.slot();
+                copiedSlot = lastCopied;
+                if (lacksSlot) {
+                    refuseFor(QUIET_AFTER_GROWTH.minusMillis(nowMillis - grewMillis));
+                }
             }
         }
         long quietAtMillis = lastMillis + QUIET.toMillis() + (store.isRemote() ? StoreDates.RESOLUTION_MILLIS : 0);
         return isLive ? 0 : Math.min(QUIET.toMillis(), quietAtMillis - nowMillis);
+    }
+
+    private long arrivalOf(String name) {
+        return store.arrivedMillis(name).orElse(-1);
+    }
+
+    /** Until the log reaches the root, every reading ends at that, so only a listing shows the copy grow. */
+    private void followLogToRoot() {
+        long first;
+        synchronized (this) {
+            if (copiedSlot >= awaitedSlot) {
+                return;
+            }
+            first = copiedSlot + 1;
+        }
+        long last = log.lastStored(first);
+        synchronized (this) {
+            if (last > copiedSlot) {
+                copiedSlot = last;
+                grewMillis = platform.nowMillis();
+                refuseFor(QUIET_AFTER_GROWTH);
+            }
+        }
+    }
+
+    private synchronized void refuseFor(Duration period) {
+        refusedUntilNanos = platform.nanoTime() + (period.isNegative() ? 0 : period.toNanos());
     }
 
     private synchronized boolean isGrowing(TableState end) {
@@ -108,7 +152,7 @@ final class Arrival {
         seenMillis = state.timeMillis();
         grewMillis = platform.nowMillis();
         if (predates(state, beganMillis)) {
-            refusedUntilNanos = platform.nanoTime() + QUIET_AFTER_GROWTH.toNanos();
+            refuseFor(QUIET_AFTER_GROWTH);
         } else {
             isLive = grewMillis - seenMillis < FRESH.toMillis();
         }

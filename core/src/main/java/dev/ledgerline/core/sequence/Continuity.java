@@ -5,6 +5,7 @@ import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether the log in the store is still the one that this process has been following. Thread-safe. */
@@ -52,6 +53,27 @@ final class Continuity {
     void checkCopy(TableState end) {
         log.origin().checkFolder();
         log.checkCopy(end.slot(), end::isSequencedBy);
+    }
+
+    /**
+     * Gives the origin up if the log has been restored in place and has gone another way. One that has only lost its
+     * last slots is still read, since {@code end} may be all that is left of them.
+     *
+     * @param thoroughly also if a slot has the place of the last one
+     */
+    void checkRestored(TableState end, boolean thoroughly) {
+        try {
+            if ((!thoroughly && log.isStored(end.slot())) || log.canBuildOn(end.slot(), end::mayEndWith)) {
+                return;
+            }
+            long last = log.lastStored(log.floor());
+            Slot slot = last >= 0 && last < end.slot() ? log.readStored(last) : null;
+            if (slot != null && slot.timeMillis() > end.timeMillis() && !log.isVoid(slot, 0)) {
+                log.origin().abandon();
+            }
+        } catch (CorruptException | StoreException e) {
+            // A slot that cannot be read does not show whose it was.
+        }
     }
 
     /** A slot that is written behind a lost one could not be reached by a process that starts afresh. */

@@ -10,16 +10,18 @@ import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /**
  * Tells whether a slot that a sequencer has created is part of the log. A create also succeeds where the store has
- * lost the fence that should have stopped it, or the whole folder has been removed. Thread-safe.
+ * lost the fence that should have stopped it, or the folder has been removed or restored. Thread-safe.
  */
 final class Footing {
     /** For so long after it last saw no successor, a sequencer doubts a slot only on evidence. */
     private static final Duration TRUSTED = Duration.ofSeconds(1);
 
+    private final Storage storage;
     private final Log log;
     private final Marker marker;
     private final Head head;
@@ -27,8 +29,10 @@ final class Footing {
     private final Platform platform;
     private final boolean isRemote;
     private volatile long lookedNanos;
+    private volatile long wroteNanos;
 
     Footing(Storage storage, Log log, Head head, Entry.Fence term) {
+        this.storage = storage;
         this.log = log;
         this.marker = head.marker();
         this.head = head;
@@ -36,34 +40,52 @@ final class Footing {
         this.platform = storage.platform();
         this.isRemote = storage.store().isRemote();
         this.lookedNanos = platform.nanoTime();
+        this.wroteNanos = lookedNanos;
     }
 
-    /** False if the directory has been given another copy of the table, in which {@code slot} has no place. */
+    /** False if the store has been given another copy of the table, in which {@code slot} has no place. */
     boolean mayFollow(TableState base, Slot slot) {
-        if (!isRemote) {
-            // A slot that is still in flight is absent from the right folder too.
-            head.continuity().checkCopy(base.slot() <= slot.lastConfirmed() ? base : head.peek());
+        if (isRemote) {
+            // A busy log is spared the round trip. Its slot is then written, but not acknowledged.
+            return platform.nanoTime() - wroteNanos < TRUSTED.toNanos() || canBuildOn(slot.lastConfirmed());
         }
-        return isRemote || !log.origin().isGone();
+        // A slot that is still in flight is absent from the right folder too.
+        head.continuity().checkCopy(base.slot() <= slot.lastConfirmed() ? base : head.peek());
+        return !log.origin().isGone() && canBuildOn(slot.lastConfirmed());
     }
 
-    /** False if that is in doubt. */
+    private boolean canBuildOn(long number) {
+        return log.canBuildOn(number, writer -> writer == term.term());
+    }
+
+    /**
+     * False if that is in doubt.
+     *
+     * @throws StoreException if the store does not tell
+     */
     boolean holds(Slot slot) {
+        AtomicBoolean holds = new AtomicBoolean(true);
+        storage.fetchSideBySide(2, i -> {
+            if (!(i == 0 ? isNotOvertaken(slot) : hasBase(slot))) {
+                holds.set(false);
+            }
+        });
+        wroteNanos = platform.nanoTime();
+        return holds.get();
+    }
+
+    /** Cleanup raises the floor before it deletes, so an absent slot above that was lost, or undone by a restore. */
+    private boolean hasBase(Slot slot) {
+        return log.isStored(slot.lastConfirmed()) || log.floor() > slot.lastConfirmed();
+    }
+
+    private boolean isNotOvertaken(Slot slot) {
         long startNanos = platform.nanoTime();
-        if (startNanos - lookedNanos >= TRUSTED.toNanos() && !marker.wasSeenWithin(TRUSTED, term)) {
+        if (!isRemote || (startNanos - lookedNanos >= TRUSTED.toNanos() && !marker.wasSeenWithin(TRUSTED, term))) {
             return isInOwnFolder(slot) && fitsWhatFollows(slot, startNanos);
         }
-        try {
-            if (!isRemote) {
-                return isInOwnFolder(slot) && fitsWhatFollows(slot, startNanos);
-            }
-            // A successor deletes the marker before its fences, and so does a removal of the folder.
-            return (marker.isInForce(term) && log.hasMarker(term.term()))
-                    || (isInOwnFolder(slot) && !isContradicted(slot));
-        } catch (StoreException e) {
-            // The slot is durable, and no successor was in sight a moment ago.
-            return true;
-        }
+        // A successor deletes the marker before its fences, and so does a removal of the folder.
+        return (marker.isInForce(term) && log.hasMarker(term.term())) || (isInOwnFolder(slot) && !isContradicted(slot));
     }
 
     private boolean fitsWhatFollows(Slot slot, long startNanos) {

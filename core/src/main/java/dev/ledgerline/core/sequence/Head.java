@@ -176,7 +176,7 @@ public final class Head {
     /** Like {@link #look}, for writing a fence: it does all that can be done to tell the end of the log from a hole. */
     TableState survey() {
         TableState end = look(true);
-        continuity.requireLastSlot(end);
+        log.requireBase(end.slot(), end::mayEndWith);
         return end;
     }
 
@@ -374,13 +374,15 @@ public final class Head {
             continuity.requireLastSlot(known);
         }
         TableState followed = follow(known, surveys);
-        if (!checksFirst && !storage.store().isRemote()) {
-            continuity.check();
-            requireSameLog(known);
-        } else if (!storage.store().isRemote()) {
+        if (checksFirst) {
             log.origin().checkFolder();
-            requireSameLog(known);
+        } else {
+            continuity.check();
         }
+        if (!storage.store().isRemote() && known.exists()) {
+            continuity.checkRestored(known, surveys || followed == null);
+        }
+        requireSameLog(known);
         TableState end = followed == null ? history.newest(known.upkeep().damaged(), Set.of()) : followed;
         if (end.slot() < known.slot()) {
             throw CorruptException.missing(Log.nameOf(end.slot() + 1));
@@ -409,7 +411,7 @@ public final class Head {
             boolean isOwnEnd = own != null && known.isSequencedBy(own.term()) && own.hasSentNothingAfter(next);
             if (surveys) {
                 history.requireEnd(next.slot());
-            } else if (!storage.store().isRemote() && !leads(next)) {
+            } else if (!storage.store().isRemote()) {
                 // A remote store has been listed already.
                 log.requireNoHole(next.slot() + 1);
             }

@@ -70,6 +70,11 @@ public record TableState(
         return sequencer != null && sequencer.term() == term;
     }
 
+    /** Whether the last slot can be of {@code term}, unless it is void. After a resignation, nothing tells. */
+    public boolean mayEndWith(long term) {
+        return sequencer == null || isSequencedBy(term);
+    }
+
     /** This state, if the table exists in it. */
     public TableState requireTable(String name) {
         if (!exists()) {

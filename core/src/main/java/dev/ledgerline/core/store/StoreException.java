@@ -2,6 +2,7 @@ package dev.ledgerline.core.store;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.io.NoAnswerException;
 import java.nio.file.AccessDeniedException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,11 @@ public final class StoreException extends LedgerlineException {
         return detail().contains("Status Code: 403")
                 || getCause() instanceof AccessDeniedException
                 || detail().contains("Operation not permitted");
+    }
+
+    /** Whether the wait for the store was given up, so that another call would likely wait as long. */
+    public boolean isUnanswered() {
+        return getCause() instanceof NoAnswerException;
     }
 
     /** Whether the store has no room left, or no quota. */

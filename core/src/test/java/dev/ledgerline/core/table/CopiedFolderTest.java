@@ -11,6 +11,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A folder that is copied into a served store gets no slot that the copy would meet or lack. */
@@ -92,16 +94,8 @@ class CopiedFolderTest {
     }
 
     @Test
-    @KnownBug("half-copied-folder")
     void norIsOneWhoseRootCameBeforeItsLog() {
-        copyUpTo(slots.size());
-        Node original = cluster.start("a");
-        original.table().checkpoint(false);
-        original.append(4);
-        backup = cluster.store.durableObjects();
-        slots = cluster.objects("log/");
-        cluster.store.objects().delete(slots);
-        cluster.clock.advance(Duration.ofMinutes(1));
+        copyOnlyARoot();
         copyUpTo(2);
         Node serving = cluster.start("a");
         // It may be refused already.
@@ -116,6 +110,44 @@ class CopiedFolderTest {
         cluster.clock.advance(Duration.ofMinutes(1));
         serving.append(1);
         cluster.assertDurable();
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void aCopyInNameOrderIsRefusedAtEveryStep(boolean remote) {
+        copyOnlyARoot();
+        Node serving = remote ? cluster.startRemote("a") : cluster.start("a");
+
+        for (int count = 0; count < slots.size(); count++) {
+            copyUpTo(count);
+            assertRefused(ErrorCode.BUSY, serving::version).hasMessageContaining("being copied");
+            assertRefused(ErrorCode.BUSY, () -> serving.send(Edit.add("early", 1), CommitOptions.NONE));
+            serving.ledger.watch();
+            cluster.clock.advance(Duration.ofSeconds(4));
+        }
+
+        copyUpTo(slots.size());
+        assertRefused(ErrorCode.BUSY, serving::version);
+        cluster.clock.advance(Duration.ofSeconds(10));
+        serving.append(1);
+        cluster.assertDurable();
+    }
+
+    @Test
+    void oneThatStallsBeforeItsRootsSlotIsReadButNotWrittenTo() {
+        long rootSlot = copyOnlyARoot();
+        copyUpTo(2);
+        cluster.clock.advance(Duration.ofSeconds(10));
+        Node serving = cluster.start("a");
+
+        assertThat(serving.version()).isEqualTo(10);
+        assertRefused(ErrorCode.CORRUPT, () -> serving.send(Edit.add("early", 1), CommitOptions.NONE));
+
+        copyUpTo((int) rootSlot + 1);
+        assertRefused(ErrorCode.BUSY, () -> serving.send(Edit.add("early", 1), CommitOptions.NONE));
+        cluster.clock.advance(Duration.ofHours(5));
+        serving.ledger.watch();
+        assertThat(cluster.objects("log/")).hasSize((int) rootSlot + 1);
     }
 
     @Test
@@ -166,17 +198,54 @@ class CopiedFolderTest {
         cluster.assertDurable();
     }
 
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatIsRestoredInPlace(boolean remote) {
+        Node serving = sequencerOfUndoneCommits(remote);
+        restoreInPlace();
+        cluster.clock.advance(Duration.ofSeconds(remote ? 1 : 0));
+
+        assertThatThrownBy(() -> serving.send(Edit.add("x", 1), CommitOptions.NONE))
+                .isInstanceOf(LedgerlineException.class);
+        assertRefused(ErrorCode.CORRUPT, () -> serving.send(Edit.add("x", 1), CommitOptions.NONE));
+
+        assertThat(cluster.objects("log/")).isEqualTo(slots);
+        cluster.start("a").append(1);
+        cluster.assertDurable();
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void aSlotThatIsUnderWayDuringARestoreInPlaceIsNotAcknowledged(boolean remote) {
+        Node serving = sequencerOfUndoneCommits(remote);
+        serving.pauseAt(Kind.CREATE.of("log/"), this::restoreInPlace);
+
+        assertThatThrownBy(() -> serving.send(Edit.add("x", 1), CommitOptions.NONE))
+                .isInstanceOf(LedgerlineException.class);
+    }
+
+    @ParameterizedTest(name = "{0} commits since, reads first: {1}")
+    @CsvSource({"1,true", "3,true", "3,false"})
+    void aLogThatGoesOnFromARestoreInPlaceIsFollowed(int commits, boolean readsFirst) {
+        Node old = sequencerOfUndoneCommits(false);
+        restoreInPlace();
+        cluster.clock.advance(QUIET);
+        cluster.start("b").append(commits);
+
+        assertThatThrownBy(readsFirst ? old::version : () -> old.send(Edit.add("x", 1), CommitOptions.NONE))
+                .isInstanceOf(LedgerlineException.class);
+
+        old.assertCurrent();
+        cluster.assertDurable();
+    }
+
     @Test
     @KnownBug("replaced-folder-went-unnoticed")
-    void norDoesOneThatIsRestoredInPlace() {
-        copyUpTo(slots.size());
-        Node serving = cluster.start("a");
-        serving.send(Edit.add("bad", 1), CommitOptions.NONE);
-        // As by rsync --delete, which keeps the folder and the slots that the backup has too.
-        List<String> later = cluster.objects("log/").stream()
-                .filter(name -> !slots.contains(name))
-                .toList();
-        cluster.store.objects().delete(later);
+    void aRestoreInPlaceIsNoticedThoughACommitCameBetweenItsListingAndItsDeletes() {
+        Node serving = sequencerOfUndoneCommits(false);
+        List<String> listed = slotsThatTheBackupLacks();
+        serving.send(Edit.add("unlisted", 1), CommitOptions.NONE);
+        cluster.store.objects().delete(listed);
 
         assertThatThrownBy(() -> serving.send(Edit.add("x", 1), CommitOptions.NONE))
                 .isInstanceOf(LedgerlineException.class);
@@ -213,6 +282,44 @@ class CopiedFolderTest {
         assertThatCode(() -> serving.append(2)).doesNotThrowAnyException();
         serving.assertCurrent();
         cluster.start("b").append(1);
+    }
+
+    /** Returns the root's slot. The backup goes on for four commits behind it. */
+    private long copyOnlyARoot() {
+        copyUpTo(slots.size());
+        Node original = cluster.start("a");
+        original.table().checkpoint(false);
+        long rootSlot = original.table().log().head().peek().upkeep().checkpointSlot();
+        for (int i = 0; i < 4; i++) {
+            original.append(1);
+            cluster.clock.advance(Duration.ofMillis(1));
+        }
+        backup = cluster.store.durableObjects();
+        slots = cluster.objects("log/");
+        cluster.store.objects().delete(slots);
+        cluster.clock.advance(Duration.ofMinutes(1));
+        cluster.store.touchAll();
+        return rootSlot;
+    }
+
+    private Node sequencerOfUndoneCommits(boolean remote) {
+        copyUpTo(slots.size());
+        Node serving = remote ? cluster.startRemote("a") : cluster.start("a");
+        for (int i = 0; i < 3; i++) {
+            serving.send(Edit.add("bad-" + i, 1), CommitOptions.NONE);
+        }
+        return serving;
+    }
+
+    /** As by rsync --delete, which keeps the folder and the slots that the backup has too. */
+    private void restoreInPlace() {
+        cluster.store.objects().delete(slotsThatTheBackupLacks());
+    }
+
+    private List<String> slotsThatTheBackupLacks() {
+        return cluster.objects("log/").stream()
+                .filter(name -> !slots.contains(name))
+                .toList();
     }
 
     private void copyUpTo(int count) {

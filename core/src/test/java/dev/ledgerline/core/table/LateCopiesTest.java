@@ -12,6 +12,8 @@ import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
@@ -202,14 +204,17 @@ class LateCopiesTest {
 
     @Test
     void aCreateAndAnOpeningAreAnsweredThoughTheStoreFailsRightAfterThem() {
-        failAfterNextSlot();
+        Head head = sequencer.table().log().head();
+        failAfterNextSlot(head);
         assertThat(sequencer.table().merges().open(MERGE, "key").state()).isEqualTo(MergeInfo.OPEN);
+        assertRefused(ErrorCode.BUSY, head::probe);
 
         sequencer.store.heal();
         sequencer.table().drop();
-        failAfterNextSlot();
+        failAfterNextSlot(head);
         assertThat(sequencer.ledger.create(NAME, Cluster.DEFINITION).id())
                 .isEqualTo(follower.table().id());
+        assertRefused(ErrorCode.BUSY, head::probe);
     }
 
     @Test
@@ -221,8 +226,13 @@ class LateCopiesTest {
         assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.send(Edit.add("a", 1), CommitOptions.NONE));
     }
 
-    private void failAfterNextSlot() {
-        sequencer.store.at(0, Kind.CREATED.of("log/"), () -> sequencer.store.failAlways(step -> true));
+    /** A slot is confirmed by a look behind it, which ends at the slot before. */
+    private void failAfterNextSlot(Head head) {
+        String before = Log.nameOf(head.peek().slot());
+        sequencer.store.at(
+                0,
+                Kind.CREATED.of("log/"),
+                () -> sequencer.store.at(0, Kind.ANSWER.of(before), () -> sequencer.store.failAlways(step -> true)));
     }
 
     private void recreate() {

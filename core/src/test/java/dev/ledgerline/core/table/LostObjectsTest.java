@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -20,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -86,7 +88,84 @@ class LostObjectsTest {
         assertNothingIsAcknowledgedInAHole(remote, lost, 0);
     }
 
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void norIfItsLookBehindTheSlotFails(boolean remote) {
+        assertNothingIsAcknowledgedInAHole(remote, 1, (cluster, deposed) -> {
+            cluster.start().append(3);
+            deposed.store.failAt(remote ? Kind.READ.of("terms/") : Kind.LIST.of("log/"));
+        });
+    }
+
+    @Test
+    @KnownBug("holes-that-are-seen-late")
+    void norOnARemoteStoreIfTheSuccessorHasYetToWrite() {
+        assertNothingIsAcknowledgedInAHole(true, 1, (cluster, deposed) -> {
+            Table successor = cluster.startRemote("b").table();
+            successor.router().takeOver(successor.log().current());
+        });
+    }
+
+    @Test
+    void aDeposedSequencerServesNothingFromBeforeAWideHoleInADirectory() {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node deposed = cluster.start();
+            deposed.append(1);
+            deposed.assertCurrent();
+            cluster.start().append(3);
+            loseNext(cluster, deposed, 2);
+
+            assertRefused(ErrorCode.CORRUPT, deposed::version);
+        }
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void aSequencerWhoseLastSlotIsLostIsReadAndWritesOnceItIsPutBack(boolean remote) {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node a = remote ? cluster.startRemote("a") : cluster.start("a");
+            a.append(3);
+            String last = FOLDER + Log.nameOf(a.table().log().head().peek().slot());
+            byte[] bytes = cluster.store.objects().read(last);
+            cluster.store.objects().delete(List.of(last));
+            cluster.clock.advance(Duration.ofSeconds(1));
+
+            assertThatThrownBy(() -> a.send(Edit.add("x", 1), CommitOptions.NONE))
+                    .isInstanceOf(LedgerlineException.class);
+            assertRefused(ErrorCode.CORRUPT, () -> a.send(Edit.add("x", 1), CommitOptions.NONE))
+                    .hasMessageContaining(last.substring(FOLDER.length()));
+            a.assertCurrent();
+
+            cluster.store.objects().create(last, ByteBuffer.wrap(bytes));
+            a.append(1);
+            cluster.assertDurable();
+        }
+    }
+
+    @Test
+    @KnownBug("holes-that-are-seen-late")
+    void aSlotThatIsLostFromTheVeryEndIsMissed() {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node a = cluster.start("a");
+            a.append(3);
+            cluster.store
+                    .objects()
+                    .delete(List.of(
+                            FOLDER + Log.nameOf(a.table().log().head().peek().slot())));
+
+            assertThatThrownBy(() -> cluster.start().version()).isInstanceOf(LedgerlineException.class);
+        }
+    }
+
     private static void assertNothingIsAcknowledgedInAHole(boolean remote, int lost, int millis) {
+        assertNothingIsAcknowledgedInAHole(remote, lost, (cluster, deposed) -> {
+            cluster.start().append(3);
+            cluster.clock.advance(Duration.ofMillis(millis));
+        });
+    }
+
+    private static void assertNothingIsAcknowledgedInAHole(
+            boolean remote, int lost, BiConsumer<Cluster, Node> takeover) {
         try (Cluster cluster = withoutCheckpoints()) {
             Node deposed = remote ? cluster.startRemote("a") : cluster.start();
             deposed.append(1);
@@ -94,9 +173,8 @@ class LostObjectsTest {
             try (ChangeBuilder builder = table.newChange()) {
                 Change change = TableFixture.build(builder, Edit.add("late", 1), true);
                 deposed.pauseAt(Kind.CREATE.of("log/"), () -> {
-                    cluster.start().append(3);
+                    takeover.accept(cluster, deposed);
                     loseNext(cluster, deposed, lost);
-                    cluster.clock.advance(Duration.ofMillis(millis));
                 });
 
                 assertThatThrownBy(() -> table.commit(change, CommitOptions.NONE))

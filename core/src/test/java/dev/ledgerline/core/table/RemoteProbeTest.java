@@ -18,10 +18,13 @@ class RemoteProbeTest {
             follower.store.moveFarAway();
             writer.append(1);
             follower.assertCurrent();
+            long known = follower.table().log().head().peek().slot();
             writer.append(2);
 
-            assertThat(slotsAskedByAProbe(follower)).as("two new slots").hasSize(2);
-            assertThat(slotsAskedByAProbe(follower)).as("none since").isEmpty();
+            assertThat(slotsAskedByAProbe(follower))
+                    .as("two new slots, and the origin")
+                    .containsExactly(known + 1, known + 2, 0L);
+            assertThat(slotsAskedByAProbe(follower)).as("none since").containsExactly(0L);
         }
     }
 
@@ -77,10 +80,13 @@ class RemoteProbeTest {
         }
     }
 
-    private static List<StoreStep> slotsAskedByAProbe(Cluster.Node node) {
+    private static List<Long> slotsAskedByAProbe(Cluster.Node node) {
         Table table = node.table();
         List<StoreStep> steps = node.store.recordSteps();
         table.log().head().current();
-        return steps.stream().filter(StoreStep.Kind.READ.of("log/")).toList();
+        return steps.stream()
+                .filter(StoreStep.Kind.READ.of("log/"))
+                .map(step -> Long.valueOf(step.name().replaceAll(".*/", "")))
+                .toList();
     }
 }

@@ -164,7 +164,6 @@ class RemovedFolderTest {
     }
 
     @Test
-    @KnownBug("late-slot-in-a-removed-folder")
     void norDoesOneOnARemoteStoreThatHasJustProbed() {
         Node sequencer = cluster.startRemote("a");
         fill(sequencer, 5);
@@ -251,7 +250,6 @@ class RemovedFolderTest {
     }
 
     @Test
-    @KnownBug("unreadable-first-slot")
     void norOnARemoteStore() {
         cluster.start().append(7);
         Node node = cluster.startRemote("a");

@@ -92,6 +92,24 @@ class ReplacedFolderTest {
     }
 
     @Test
+    void norAfterARestoreInPlace() throws IOException {
+        TableLog log = serving.table(NAME).log();
+        TableState state = log.current();
+        for (Path path : tree(NAME)) {
+            if (Files.notExists(
+                    folder.resolve(".backup").resolve(folder.resolve(NAME).relativize(path)))) {
+                Files.delete(path);
+            }
+        }
+
+        assertRefused(ErrorCode.CORRUPT, () -> log.roots().write(state));
+
+        serving.close();
+        serving = open();
+        assertGoesOnFromTheBackup();
+    }
+
+    @Test
     void norDoesAWriteThatWasHeldUpAfterItsCheck() {
         Store table = store.under(NAME);
 
