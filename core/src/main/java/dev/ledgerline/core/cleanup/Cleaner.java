@@ -65,7 +65,7 @@ public final class Cleaner {
         Entry.Fence term = Objects.requireNonNull(state.sequencer());
         Witnesses.keepOnly(table.storage(), term);
         if (term.marked()) {
-            table.log().deleteMarkersBut(term.term());
+            table.log().markers().deleteAllBut(term.term());
         }
         Cleanup before = state.upkeep().cleanup();
         FloorCheck check = new FloorCheck(table, state);

@@ -7,21 +7,17 @@ import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.RecentObjects;
 import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +28,6 @@ public final class Log {
     public static final int MAX_IN_FLIGHT = 8;
 
     static final String SLOTS = "log/";
-    private static final String MARKERS = "terms/";
     private static final Pattern SLOT_NAME = Pattern.compile(SLOTS + "\\d{12}/\\d{12}");
     private static final int SLOTS_PER_FOLDER = 4096;
     private static final int LISTED_SLOTS = 1000;
@@ -43,6 +38,7 @@ public final class Log {
     private final Resources resources;
     private final Origin origin;
     private final Floors floors;
+    private final Markers markers;
 
     /** When the oldest read began that no answer from the store has followed. */
     private final AtomicReference<@Nullable Long> unansweredSinceNanos = new AtomicReference<>();
@@ -56,6 +52,7 @@ public final class Log {
         this.resources = storage.resources();
         this.origin = new Origin(store);
         this.floors = new Floors(store, origin);
+        this.markers = new Markers(store, this);
     }
 
     public static String nameOf(long slot) {
@@ -119,6 +116,10 @@ public final class Log {
     /** Whether the store holds the slot now, whatever this process remembers. */
     public boolean isStored(long number) {
         return watched(() -> store.size(nameOf(number)) >= 0);
+    }
+
+    public Markers markers() {
+        return markers;
     }
 
     public Origin origin() {
@@ -330,54 +331,6 @@ public final class Log {
     }
 
     /**
-     * The first slot from {@code first} to {@code last} after which {@code key} is at least {@code target}, or
-     * {@code last + 1}. That is never a void slot.
-     */
-    public long search(long first, long last, ToLongFunction<Slot> key, long target) {
-        // A void slot's key can only be too high, so it misleads only by being the result.
-        for (long low = first; low <= last; ) {
-            long found = interpolate(low, last, number -> key.applyAsLong(dated(number, first)), target);
-            if (found > last || !isVoid(require(found), first)) {
-                return found;
-            }
-            low = found + 1;
-        }
-        return last + 1;
-    }
-
-    /** The slot, or for a fence that does not know what it follows, the last slot before it that does. */
-    private Slot dated(long number, long first) {
-        Slot slot = require(number);
-        while (slot.number() > first
-                && (slot.isFence() ? slot.unconfirmed() > 0 : slot.number() < number && isVoid(slot, first))) {
-            slot = require(slot.number() - 1);
-        }
-        return slot;
-    }
-
-    /** Keys rise about evenly, so every other probe is an interpolation. */
-    private static long interpolate(long low, long high, LongUnaryOperator key, long target) {
-        long lowKey = key.applyAsLong(low);
-        long highKey = key.applyAsLong(high);
-        if (lowKey >= target || highKey < target) {
-            return lowKey >= target ? low : high + 1;
-        }
-        for (boolean guess = true; high - low > 1; guess = !guess) {
-            double share = guess ? (target - 0.5 - (double) lowKey) / (double) (highKey - lowKey) : 0.5;
-            long probe = Math.max(low + 1, Math.min(high - 1, low + (long) (share * (double) (high - low))));
-            long probeKey = key.applyAsLong(probe);
-            if (probeKey >= target) {
-                high = probe;
-                highKey = probeKey;
-            } else {
-                low = probe;
-                lowKey = probeKey;
-            }
-        }
-        return high;
-    }
-
-    /**
      * Tries to fill a slot. Repeating a call that failed is safe, and the only way to learn its outcome.
      *
      * @return whether the slot now durably holds exactly {@code slot}, from this call or an earlier one
@@ -428,37 +381,6 @@ public final class Log {
         }
     }
 
-    /**
-     * Creates the marker of a term.
-     *
-     * @throws StoreException if it may yet be created later, even after its deletion, so that the term is of no use
-     */
-    public void createMarker(long term) {
-        IoClass.LOG.run(() -> store.createOnce(markerOf(term), ByteBuffer.wrap(Envelope.MARKER.seal(term))));
-    }
-
-    public boolean hasMarker(long term) {
-        return watched(() -> IoClass.LOG.call(() -> store.read(markerOf(term)) != null));
-    }
-
-    public void deleteMarker(long term) {
-        IoClass.LOG.run(() -> store.delete(List.of(markerOf(term))));
-    }
-
-    /** Deletes what crashed takeovers have left. A marker that is deleted too soon costs only a new term. */
-    public void deleteMarkersBut(long term) {
-        List<String> others = store.list(MARKERS, "", LISTED_SLOTS).stream()
-                .filter(name -> !name.equals(markerOf(term)))
-                .toList();
-        if (!others.isEmpty()) {
-            store.delete(others);
-        }
-    }
-
-    private static String markerOf(long term) {
-        return MARKERS + HexFormat.of().toHexDigits(term);
-    }
-
     /** The first slot that cleanup is sure not to have touched. */
     public long floor() {
         return watched(floors::newest);
@@ -469,7 +391,8 @@ public final class Log {
         floors.raise(slot);
     }
 
-    private <T> T watched(Supplier<T> read) {
+    /** Makes a read count for {@link #hasBeenSilentFor}. */
+    <T> T watched(Supplier<T> read) {
         unansweredSinceNanos.compareAndSet(null, resources.platform().nanoTime());
         T answer = read.get();
         unansweredSinceNanos.set(null);

@@ -3,6 +3,7 @@ package dev.ledgerline.core.merge;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotSearch;
 import dev.ledgerline.core.replay.Listing;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.sequence.TableLog;
@@ -52,7 +53,7 @@ public final class FormerMerges {
                 - state.definition().keyRetention().toMillis();
         long fromSlot = state.createdSlot();
         try {
-            long young = table.log().search(first, state.slot(), Slot::timeMillis, cutoffMillis);
+            long young = SlotSearch.firstReaching(table.log(), first, state.slot(), Slot::timeMillis, cutoffMillis);
             byte[] slot = young > state.slot() ? null : store.read(Log.nameOf(young));
             if (young > state.slot() || (slot != null && Envelope.formatOf(slot) > 1)) {
                 return List.of();

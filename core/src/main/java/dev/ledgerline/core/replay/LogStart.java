@@ -3,6 +3,7 @@ package dev.ledgerline.core.replay;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotSearch;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.ArrayList;
@@ -109,7 +110,7 @@ final class LogStart {
             return true;
         }
         try {
-            long next = log.search(slot, head.slot(), Slot::version, version + 1);
+            long next = SlotSearch.firstReaching(log, slot, head.slot(), Slot::version, version + 1);
             return next <= head.slot() && log.require(next).timeMillis() < cutoffMillis;
         } catch (CorruptException e) {
             return false;

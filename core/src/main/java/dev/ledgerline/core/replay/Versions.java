@@ -6,6 +6,7 @@ import dev.ledgerline.api.Periods;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotSearch;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.RetentionClock;
@@ -188,7 +189,7 @@ public final class Versions {
                 && version <= kept.upkeep().cleanup().floorVersion()) {
             throw gone("Version " + version, head);
         }
-        return log.require(log.search(kept.firstSlot(), head.slot(), Slot::version, version));
+        return log.require(SlotSearch.firstReaching(log, kept.firstSlot(), head.slot(), Slot::version, version));
     }
 
     /** Hands over the commits after version {@code after}, up to version {@code last}, in order. */
@@ -228,7 +229,7 @@ public final class Versions {
     /** Returns -1 if the log begins later. */
     private long newestAt(TableState head, long timeMillis) {
         long first = kept(head).firstSlot();
-        long later = log.search(first, head.slot(), Slot::timeMillis, timeMillis + 1);
+        long later = SlotSearch.firstReaching(log, first, head.slot(), Slot::timeMillis, timeMillis + 1);
         if (later > head.slot()) {
             return head.version();
         }

@@ -85,7 +85,8 @@ final class Footing {
             return isInOwnFolder(slot) && fitsWhatFollows(slot, startNanos);
         }
         // A successor deletes the marker before its fences, and so does a removal of the folder.
-        return (marker.isInForce(term) && log.hasMarker(term.term())) || (isInOwnFolder(slot) && !isContradicted(slot));
+        return (marker.isInForce(term) && log.markers().exists(term.term()))
+                || (isInOwnFolder(slot) && !isContradicted(slot));
     }
 
     private boolean fitsWhatFollows(Slot slot, long startNanos) {

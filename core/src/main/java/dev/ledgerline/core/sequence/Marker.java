@@ -101,7 +101,7 @@ final class Marker {
     /** Deletes the term's marker, if it has one, so that no later read takes its sequencer's word. */
     void revoke(Entry.@Nullable Fence term) {
         if (term != null && term.marked()) {
-            log.deleteMarker(term.term());
+            log.markers().delete(term.term());
             gone = term;
         }
     }
@@ -130,7 +130,7 @@ final class Marker {
         long startNanos = platform.nanoTime();
         boolean exists = false;
         try {
-            exists = log.hasMarker(term.term());
+            exists = log.markers().exists(term.term());
             if (exists) {
                 seen = new Sighting(term, startNanos);
             } else {

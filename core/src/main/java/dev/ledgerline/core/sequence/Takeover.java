@@ -148,7 +148,7 @@ public final class Takeover {
         }
         if (predecessor != null && predecessor.isStray()) {
             // The term that it ended still has its marker.
-            log.deleteMarkersBut(predecessor.term());
+            log.markers().deleteAllBut(predecessor.term());
         }
         AtomicReference<Entry.@Nullable Fence> own = new AtomicReference<>();
         List<Runnable> markers =
@@ -176,7 +176,7 @@ public final class Takeover {
         for (int attempt = 0; attempt < MARKER_ATTEMPTS && wantsMarker(address); attempt++) {
             long term = platform.randomLong();
             try {
-                log.createMarker(term);
+                log.markers().create(term);
                 return new Entry.Fence(term, address, true, true);
             } catch (StoreException e) {
                 if (attempt == MARKER_ATTEMPTS - 1) {

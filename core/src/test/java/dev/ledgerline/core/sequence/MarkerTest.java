@@ -33,10 +33,10 @@ class MarkerTest {
 
     @Test
     void aReadThatBeganBeforeTheProofIsNone() {
-        log.createMarker(TERM.term());
+        log.markers().create(TERM.term());
         List<Marker.Proof> later = new ArrayList<>();
         store.at(0, Kind.ANSWER.of("terms/"), () -> {
-            log.deleteMarker(TERM.term());
+            log.markers().delete(TERM.term());
             later.add(marker.beginProof(TERM));
         });
 
@@ -47,7 +47,7 @@ class MarkerTest {
     @Test
     void theMarkerOfAnotherTermIsNone() {
         Entry.Fence next = new Entry.Fence(2, "successor", true, true);
-        log.createMarker(next.term());
+        log.markers().create(next.term());
         store.at(0, Kind.READ.of("terms/"), () -> {
             clock.advance(Duration.ofSeconds(1));
             assertThat(marker.beginProof(next).await()).isTrue();
@@ -58,7 +58,7 @@ class MarkerTest {
 
     @Test
     void aReadThatFailsIsNoneButLeavesTheTermInForce() {
-        log.createMarker(TERM.term());
+        log.markers().create(TERM.term());
         store.failAt(Kind.READ.of("terms/"));
 
         assertThat(marker.beginProof(TERM).await()).isFalse();

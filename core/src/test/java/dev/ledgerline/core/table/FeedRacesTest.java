@@ -289,7 +289,7 @@ class FeedRacesTest {
     @Test
     void cleanupDeletesTheMarkerOfATakeoverThatCrashed() {
         List<String> inForce = cluster.objects("terms/");
-        follower.table().log().log().createMarker(7);
+        follower.table().log().log().markers().create(7);
 
         sequencer.ledger.clean();
 

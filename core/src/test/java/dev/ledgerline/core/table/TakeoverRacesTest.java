@@ -65,7 +65,8 @@ class TakeoverRacesTest {
                         .table()
                         .log()
                         .log()
-                        .hasMarker(start.sequencer().term()))
+                        .markers()
+                        .exists(start.sequencer().term()))
                 .isFalse());
         succeed();
 
@@ -171,7 +172,7 @@ class TakeoverRacesTest {
     @Test
     void aTermThatNeverLedGetsNoWordFromAnEarlierTermOfItsProcess() {
         successor.pauseAt(Kind.CREATE.of("log/"), () -> {
-            follower.table().log().log().createMarker(RIVAL);
+            follower.table().log().log().markers().create(RIVAL);
             fenceAsRival(first);
             follower.assertCurrent();
         });
@@ -205,7 +206,7 @@ class TakeoverRacesTest {
     @Test
     void aSequencerOfAnOlderFormatIsDeposedByTheFirstWriteThoughItAnswers() {
         Log log = new Log(sequencer.table().log().storage());
-        log.deleteMarker(start.sequencer().term());
+        log.markers().delete(start.sequencer().term());
         log.fill(slotOf(first, new Entry.Fence(RIVAL, "released", false, false, 0)));
         successor.link = delivery -> fail("It cannot read a forwarded request.");
 

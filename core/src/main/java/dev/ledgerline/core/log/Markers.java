@@ -1,0 +1,53 @@
+package dev.ledgerline.core.log;
+
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.store.Store;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+
+/** The objects that show which terms' sequencers can be taken at their word. Thread-safe. */
+public final class Markers {
+    private static final String FOLDER = "terms/";
+    private static final int LISTED = 1000;
+
+    private final Store store;
+    private final Log log;
+
+    Markers(Store store, Log log) {
+        this.store = store;
+        this.log = log;
+    }
+
+    /**
+     * Creates the marker of a term.
+     *
+     * @throws StoreException if it may yet be created later, even after its deletion, so that the term is of no use
+     */
+    public void create(long term) {
+        IoClass.LOG.run(() -> store.createOnce(nameOf(term), ByteBuffer.wrap(Envelope.MARKER.seal(term))));
+    }
+
+    public boolean exists(long term) {
+        return log.watched(() -> IoClass.LOG.call(() -> store.read(nameOf(term)) != null));
+    }
+
+    public void delete(long term) {
+        IoClass.LOG.run(() -> store.delete(List.of(nameOf(term))));
+    }
+
+    /** Deletes what crashed takeovers have left. A marker that is deleted too soon costs only a new term. */
+    public void deleteAllBut(long term) {
+        List<String> others = store.list(FOLDER, "", LISTED).stream()
+                .filter(name -> !name.equals(nameOf(term)))
+                .toList();
+        if (!others.isEmpty()) {
+            store.delete(others);
+        }
+    }
+
+    private static String nameOf(long term) {
+        return FOLDER + HexFormat.of().toHexDigits(term);
+    }
+}
