@@ -149,7 +149,7 @@ public final class Feed {
             SlotBatch batch = SlotBatch.decode(answer);
             TableState known = head.peek();
             // A probe crosses a long gap by a root, and holds up no question meanwhile.
-            boolean isNear = batch.first() - known.slot() <= Head.FAR;
+            boolean isNear = batch.first() - known.slot() <= EndReader.FAR;
             TableState next = isNear && sequencer.equals(known.sequencer()) ? replay(known, batch) : known;
             // Once cleanup is to pass this process, it starts again from a root, as it would after a probe.
             if (next.slot() > known.slot() && next.upkeep().cleanup().floorSlot() <= known.slot()) {

@@ -3,30 +3,23 @@ package dev.ledgerline.core.sequence;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.log.Origin;
-import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.replay.History;
-import dev.ledgerline.core.replay.Replay;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,22 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class Head {
     private static final Logger LOG = LoggerFactory.getLogger(Head.class);
 
-    /** A sequencer that has more to write confirms a slot with its next, well within this. */
-    private static final Duration QUIET = Duration.ofMillis(200);
-
-    private static final Duration LOOKS_APART = Duration.ofMillis(20);
-
-    /** How often a reading of the log looks in every way for lost slots, and for a removed folder. */
-    private static final Duration SURVEY_EVERY = Duration.ofSeconds(1);
-
-    /** A process that has not seen the log's end for this long may have many slots to fetch. */
-    private static final Duration ABSENCE = Duration.ofSeconds(1);
-
-    /** A root takes a few requests to find and read, so it is the shorter way across this many slots. */
-    static final int FAR = 32;
-
-    private static final int CACHED_AHEAD = 1000;
-
     private final Storage storage;
     private final Platform platform;
     private final Log log;
@@ -61,24 +38,16 @@ public final class Head {
     private final Marker marker;
     private final Continuity continuity;
     private final Arrival arrival;
+    private final EndReader reader;
+    private final Servability servability;
     private final Combiner<Probe> probes;
-    private final Lock returning;
     private final AtomicReference<TableState> state = new AtomicReference<>(TableState.BLANK);
 
     /** The last slot that this process has confirmed or may have served. A rebuild can leave the state behind it. */
     private final AtomicLong lastSlot = new AtomicLong(-1);
 
-    /** A command that reads the store itself may have no right to delete, and answers no coordinator's clients. */
-    private volatile boolean isCoordinator = true;
-
     private volatile long movedNanos;
-    private volatile long surveyedNanos;
-    private volatile long readNanos;
-    private final AtomicReference<Growth> lastGrowth = new AtomicReference<>(new Growth(-1, 0));
     private volatile ToLongFunction<TableState> sequencersWord = known -> -1;
-
-    /** When a reading first ended at a slot. */
-    private record Growth(long slot, long nanos) {}
 
     /** One caller's wait for a probe. */
     private static final class Probe extends Combiner.Waiter {
@@ -94,8 +63,10 @@ public final class Head {
         this.marker = new Marker(log, platform);
         this.continuity = new Continuity(log, history);
         this.arrival = new Arrival(storage, log);
+        this.reader = new EndReader(storage, log, history, leadership, continuity, arrival);
+        this.servability = new Servability(
+                log, platform, marker, leadership, lastSlot::get, found -> sequencersWord.applyAsLong(found));
         this.probes = new Combiner<>(platform, this::runProbe);
-        this.returning = platform.newLock();
     }
 
     /** A true state of the table, but maybe an old one. No answer may rest on it. */
@@ -156,7 +127,7 @@ public final class Head {
 
     /** Lets this process read a store in which it may not delete a marker. */
     public void serveNoClients() {
-        isCoordinator = false;
+        servability.serveNoClients();
     }
 
     /** Like {@link #current}, without resting on a marker. Callers that wait together share a probe. */
@@ -170,7 +141,7 @@ public final class Head {
 
     /** The state at the end of the log. It may be ahead of the sequencer, so only a takeover may rest on it. */
     public TableState look() {
-        return inTurnIfAbsent(() -> look(false));
+        return reader.inTurnIfAbsent(sinceLastMove(), () -> look(false));
     }
 
     /** Like {@link #look}, for writing a fence: it does all that can be done to tell the end of the log from a hole. */
@@ -192,8 +163,8 @@ public final class Head {
 
     private TableState look(boolean mustSurvey) {
         TableState known = peek();
-        TableState end = readToEnd(known, mustSurvey);
-        if (end.slot() > known.slot() && isServable(end)) {
+        TableState end = reader.readToEnd(known, mustSurvey);
+        if (end.slot() > known.slot() && servability.isServable(end)) {
             offer(known, end);
         }
         return end;
@@ -206,8 +177,7 @@ public final class Head {
 
     /** How long ago this process first saw the log's last slot, which it may not have served yet. */
     public Duration sinceLogGrew() {
-        Growth read = Objects.requireNonNull(lastGrowth.get());
-        return read.slot() >= peek().slot() ? Duration.ofNanos(platform.nanoTime() - read.nanos()) : sinceLastMove();
+        return reader.sinceReaching(peek().slot()).orElseGet(this::sinceLastMove);
     }
 
     /** Whether this process was the sequencer as of {@code at}. */
@@ -273,7 +243,7 @@ public final class Head {
 
     /** {@code next} may be a few slots behind the state that it replaces, which the next probe makes up for. */
     private void replace(TableState next) {
-        makeServable(next);
+        servability.makeServable(next);
         lastSlot.accumulateAndGet(next.slot(), Math::max);
         probes.alone("catching up with the log", () -> state.set(next));
     }
@@ -296,183 +266,15 @@ public final class Head {
         record Reading(TableState known, TableState end) {}
         long needed = Long.MAX_VALUE;
         do {
-            Reading reading = inTurnIfAbsent(() -> {
+            Reading reading = reader.inTurnIfAbsent(sinceLastMove(), () -> {
                 TableState known = peek();
-                return new Reading(known, readToEnd(known, false));
+                return new Reading(known, reader.readToEnd(known, false));
             });
-            makeServable(reading.end);
+            servability.makeServable(reading.end);
             if (offer(reading.known, reading.end)) {
                 return;
             }
             needed = Math.min(needed, reading.end.slot());
         } while (peek().slot() < needed);
-    }
-
-    /** Readings side by side would each fetch all that was missed. In turn, the later ones find it at hand. */
-    private <T> T inTurnIfAbsent(Supplier<T> reading) {
-        long nowNanos = platform.nanoTime();
-        if (Math.min(nowNanos - readNanos, nowNanos - movedNanos) < ABSENCE.toNanos()) {
-            return reading.get();
-        }
-        LockWaits.await(returning, "catching up with the log");
-        try {
-            return reading.get();
-        } finally {
-            returning.unlock();
-        }
-    }
-
-    private TableState readToEnd(TableState known, boolean mustSurvey) {
-        long startNanos = platform.nanoTime();
-        boolean surveys = known.slot() < 0 || mustSurvey || startNanos - surveyedNanos >= SURVEY_EVERY.toNanos();
-        TableState end = arrival.settled(known, () -> known.slot() < 0 ? load(known) : readOn(known, surveys));
-        if (surveys) {
-            surveyedNanos = startNanos;
-        }
-        readNanos = platform.nanoTime();
-        if (end.slot() > known.slot()) {
-            lastGrowth.updateAndGet(last -> last.slot() < end.slot() ? new Growth(end.slot(), readNanos) : last);
-        }
-        return end;
-    }
-
-    private TableState load(TableState blank) {
-        Origin origin = log.origin();
-        if (origin.known() != null) {
-            // An earlier attempt may have met another log.
-            origin.requireSame();
-        }
-        origin.learn();
-        // Another thread may learn of a log that begins after this one has found none.
-        boolean hadBegun = origin.known() != null;
-        TableState end = history.newest(blank.upkeep().damaged(), Set.of());
-        if (end.slot() >= 0) {
-            // The log may have begun meanwhile.
-            origin.learn();
-        } else if (hadBegun) {
-            origin.abandon();
-        }
-        origin.requireNotGone();
-        return end;
-    }
-
-    private TableState readOn(TableState known, boolean surveys) {
-        // People remove a dropped table's folder to get the space back, and may use the name again at once.
-        boolean isDropped = known.identity() != null && !known.exists();
-        boolean checksFirst = surveys || isDropped;
-        if (checksFirst) {
-            continuity.check();
-        }
-        if (isDropped) {
-            continuity.checkLastSlot(known);
-        }
-        if (isDropped || !storage.store().isRemote()) {
-            continuity.checkCopy(known);
-        }
-        requireSameLog(known);
-        if (isDropped) {
-            continuity.requireLastSlot(known);
-        }
-        TableState followed = follow(known, surveys);
-        if (checksFirst) {
-            log.origin().checkFolder();
-        } else {
-            continuity.check();
-        }
-        if (!storage.store().isRemote() && known.exists()) {
-            continuity.checkRestored(known, surveys || followed == null);
-        }
-        requireSameLog(known);
-        TableState end = followed == null ? history.newest(known.upkeep().damaged(), Set.of()) : followed;
-        if (end.slot() < known.slot()) {
-            throw CorruptException.missing(Log.nameOf(end.slot() + 1));
-        }
-        return end;
-    }
-
-    private void requireSameLog(TableState known) {
-        if (isAbandoned() && known.sequencer() != null) {
-            leadership.end(known.sequencer().term());
-        }
-        log.origin().requireNotGone();
-    }
-
-    /** Returns null if cleanup or damage means that the log cannot be followed from {@code known}. */
-    private @Nullable TableState follow(TableState known, boolean surveys) {
-        try {
-            Replay replay = new Replay(storage, log, Transitions.trusting(storage), known);
-            TableState near = replay.toEndWithin(FAR);
-            TableState root = near == null ? history.rootAhead(replay.state(), FAR) : null;
-            if (root != null) {
-                replay = new Replay(storage, log, Transitions.trusting(storage), root);
-            }
-            TableState next = near == null ? replay.toEnd() : near;
-            Sequencer own = leadership.sequencer();
-            boolean isOwnEnd = own != null && known.isSequencedBy(own.term()) && own.hasSentNothingAfter(next);
-            if (surveys) {
-                history.requireEnd(next.slot());
-            } else if (!storage.store().isRemote()) {
-                // A remote store has been listed already.
-                log.requireNoHole(next.slot() + 1);
-            }
-            // An absent slot may be one that cleanup freed, and a present one a late write into it. Neither can be if
-            // the floor, read afterwards, is still behind. A sequencer need not ask: the slot after its last is either
-            // unwritten or a fence, and fences are never deleted.
-            return isOwnEnd || log.floor() <= (root == null ? known : root).slot() ? next : null;
-        } catch (CorruptException e) {
-            // What was read ahead may be a slot that the store has taken back since.
-            log.forget(known.slot() + 1, known.slot() + CACHED_AHEAD);
-            if (log.floor() <= known.slot()) {
-                LOG.warn("{} Loading {} again.", e.detail(), storage.store().location());
-            }
-            return null;
-        }
-    }
-
-    /** Whether no read that takes the sequencer's word can fall behind {@code found}, as far as that is plain to see. */
-    private boolean isServable(TableState found) {
-        if (!marker.isInForce(found.sequencer()) || found.slot() <= lastSlot.get() || leads(found)) {
-            return true;
-        }
-        // Before a term's first write, all that there is to serve came from terms whose markers are gone.
-        Slot last = log.read(found.slot());
-        return last != null && (last.isFence() || !found.isSequencedBy(last.term()));
-    }
-
-    /** Waits until the sequencer is known to have confirmed the last slot of {@code found}, or else ends its word. */
-    private void makeServable(TableState found) {
-        List<Long> later = List.of();
-        long quietSinceNanos = platform.nanoTime();
-        while (!isServable(found) && sequencersWord.applyAsLong(found) < found.slot()) {
-            List<Long> listed = log.list(found.slot() + 1, 2 * Log.MAX_IN_FLIGHT);
-            Slot newest = listed.isEmpty() ? null : log.read(listed.get(listed.size() - 1));
-            if (newest != null && !newest.isStray() && newest.lastConfirmed() >= found.slot()) {
-                // If another term wrote it, the marker is gone.
-                return;
-            } else if (!listed.equals(later)) {
-                later = listed;
-                quietSinceNanos = platform.nanoTime();
-            } else if (platform.nanoTime() - quietSinceNanos >= QUIET.toNanos() || isLongIdle(found)) {
-                revokeToServe(found);
-                return;
-            }
-            platform.sleep(LOOKS_APART);
-        }
-    }
-
-    private void revokeToServe(TableState found) {
-        try {
-            marker.revoke(found.sequencer());
-        } catch (StoreException e) {
-            if (isCoordinator || !e.isDenied()) {
-                throw e;
-            }
-            // By then the sequencer has confirmed the slot, or gives no word. The rest allows for clocks' rates.
-            platform.sleep(Sequencer.WORD_LASTS.plus(QUIET));
-        }
-    }
-
-    private boolean isLongIdle(TableState found) {
-        return platform.nowMillis() - found.timeMillis() > 10 * QUIET.toMillis();
     }
 }
