@@ -73,7 +73,7 @@ final class CsvFile extends TextFile {
             // A writer that quotes everything quotes missing values too.
             Cells.Blank blank = !isHeaderBare && quotesItsHeader(layout) ? Cells.Blank.NULL : Cells.Blank.EMPTY;
             while (nextRow(parser, row)) {
-                boolean isEmpty = isEmpty(row, columns.length);
+                boolean isEmpty = isEmpty(row, columns.length) || (!header.mayBeAllText() && isBareSpaces(row, raw));
                 boolean isData = isEmpty
                         ? marks.isOfNulls(row, line) || (isHeaderBare && hasQuotedBlank(row, columns.length, raw))
                         : (header.mayBeRepeatedBy(row) && marks.isSetApart(row, line))
@@ -99,6 +99,13 @@ final class CsvFile extends TextFile {
             line = doubt.line();
             throw doubt.refusal();
         }
+    }
+
+    /** Under a single name, such a line would be a value only as text. */
+    private boolean isBareSpaces(List<@Nullable String> row, RawLines raw) throws IOException {
+        return row.size() == 1
+                && CsvLayout.filled(row) == 0
+                && raw.textOf(line, row).isBlank();
     }
 
     /** A spreadsheet quotes nothing in its empty rows, unless it quotes its header too. */

@@ -175,6 +175,14 @@ class WholeFileTest {
         assertThat(file.skippedRows).isEqualTo(skipped);
     }
 
+    @Test
+    void aLineOfSpacesIsAnEmptyRowUnlessTheOnlyColumnIsText() throws IOException {
+        assertThat(read("a long", file("a~1~   ~2"), TextOptions.DEFAULTS)).containsExactly("(1,)", "(2,)");
+        assertThat(read("a long", file("\"a\"~\"1\"~\"\"~ ~"), TextOptions.DEFAULTS))
+                .containsExactly("(1,)", "(NULL,)");
+        assertThat(read("a string", file("a~x~   ~y"), TextOptions.DEFAULTS)).hasSize(3);
+    }
+
     private List<String> namesIn(String text, Map<String, DataType> types) throws IOException {
         return Source.schemaOf(engine, List.of(file(text)), TextOptions.DEFAULTS, types).stream()
                 .map(Field::name)
