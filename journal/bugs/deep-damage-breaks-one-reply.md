@@ -8,14 +8,15 @@ Open for the first reply, and fixed for its repeats. Listed as known bug 28, and
 
 **Cause.** A long reply is streamed, and its status has been sent by then.
 
-**Fix.** A coordinator notes the path of a reply that met damage. It produces the next long reply for that path once without sending it, so that one falls back, or is refused as `corrupt` with the object's name. The Java client and the command line repeat by themselves.
+**Fix.** A coordinator notes the path of a reply that met damage. It produces the next long reply for that path once without sending it, so that one falls back, or is refused as `corrupt` with the object's name. The Java client and the command line repeat by themselves. `files`, which cannot take its output back, asks again only to learn of the damage.
+A first reply of JSON Lines ends with an `error` line that names the object, and its transfer is left unfinished. The line says `busy`, since clients repeat after no other code, and the repeat may fall back.
 
-**Still open.** The first reply at each coordinator lacks its end line, so nobody takes it for whole.
+**Still open.** The first reply at each coordinator has the status 200 and lacks its end line, so nobody takes it for whole. An Arrow or Iceberg reply has no place for the cause.
 
 **Why it stays.** The status goes out before the last object is read. Where that object is an only copy, no whole reply exists, and the status can be right only if nothing is sent until all
 is read. That takes the reply's size in memory or on disk, which is unbounded, or two passes, which doubles every large plan and still breaks if the damage comes between them.
 An error line with a regular end would make clients that check only HTTP take a part for the whole. Where a fallback exists, it reads other runs, so going on in it needs a record of the files already sent.
 
-**Test.** `HttpListenerTest.itsRepeatNamesTheDamage`. `soDoesTheFirstReply` is expected to fail.
+**Test.** `HttpListenerTest.itsRepeatNamesTheDamage` and `linesThatBreakOffEndWithTheDamageAndAskForARepeat`, and `CommandsTest.aPlanThatDamageCutsOffEndsAsCorrupt`. `soDoesTheFirstReply` is expected to fail.
 
-**Cost.** One reply after damage begins only when it has been produced whole.
+**Cost.** One reply after damage begins only when it has been produced whole. If the only coordinator dies in a plan, `files` fails only after `--retry-for`.

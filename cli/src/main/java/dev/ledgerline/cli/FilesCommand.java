@@ -14,6 +14,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,6 +63,10 @@ final class FilesCommand extends TableCommand {
             for (int count = fill(buffer, in); count > 0; count = fill(buffer, in)) {
                 out.write(buffer, 0, count);
             }
+        } catch (UncheckedIOException cut) {
+            requireNoDamage(table, request, encoding);
+            throw new LedgerlineException(
+                    ErrorCode.BUSY, "The plan was cut off (" + cut.getMessage() + "). Ask for it again.", cut);
         }
     }
 
@@ -69,8 +74,19 @@ final class FilesCommand extends TableCommand {
         try {
             return plan.readNBytes(buffer, 0, buffer.length);
         } catch (IOException e) {
-            throw new LedgerlineException(
-                    ErrorCode.BUSY, "The plan was cut off (" + e.getMessage() + "). Ask for it again.", e);
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    /** A coordinator that broke a plan off at lasting damage refuses its repeat, and names the object. */
+    private static void requireNoDamage(TableClient table, PlanRequest request, PlanFormat encoding)
+            throws IOException {
+        try {
+            table.planBytes(request, encoding).close();
+        } catch (LedgerlineException e) {
+            if (e.code() == ErrorCode.CORRUPT) {
+                throw e;
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package dev.ledgerline.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.LedgerlineClient;
@@ -11,10 +12,13 @@ import dev.ledgerline.command.Product.Result;
 import dev.ledgerline.core.log.Log;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -156,6 +160,36 @@ class CommandsTest {
             assertThat(product.output("merges", table)).containsPattern(id + " +open .* 0,2 +kg > 0");
             product.output("merges", table, "--abandon", id);
             assertThat(product.output("merges", table)).doesNotContain("open");
+        }
+    }
+
+    @Test
+    void aPlanThatDamageCutsOffEndsAsCorrupt() throws IOException {
+        AtomicBoolean isRepeat = new AtomicBoolean();
+        HttpServer damaged = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        damaged.createContext("/v1/tables", exchange -> {
+            boolean refuses = isRepeat.getAndSet(true);
+            byte[] body =
+                    (refuses ? "{\"code\":\"corrupt\",\"detail\":\"runs/7 is damaged.\"}" : LIGHT).getBytes(UTF_8);
+            exchange.getResponseHeaders().add("Ledgerline-Version", "1");
+            exchange.getResponseHeaders()
+                    .add("Content-Type", refuses ? "application/problem+json" : "application/x-ndjson");
+            exchange.sendResponseHeaders(refuses ? 500 : 200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        damaged.start();
+        try {
+            Result cut = product.run(
+                    "files",
+                    table,
+                    "--coordinator",
+                    "http://127.0.0.1:" + damaged.getAddress().getPort());
+
+            assertThat(cut.err()).contains("runs/7 is damaged.", "corrupt");
+            assertThat(cut.status()).isOne();
+        } finally {
+            damaged.stop(0);
         }
     }
 

@@ -68,6 +68,15 @@ public final class Wire implements AutoCloseable {
         return this;
     }
 
+    /** All that comes, with its framing. */
+    public String untilClosed() {
+        try {
+            return new String(in.readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Throws if the reply is cut off. */
     public Reply reply() {
         try {

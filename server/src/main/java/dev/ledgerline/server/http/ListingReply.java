@@ -1,7 +1,8 @@
 package dev.ledgerline.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.server.admission.BufferBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -159,7 +160,13 @@ public final class ListingReply {
      */
     private void sendNext(Listing.Source source) {
         for (int turn = 0; turn < PIECES_PER_TURN; turn++) {
-            ByteBuffer piece = pull(source);
+            ByteBuffer piece;
+            try {
+                piece = source.next();
+            } catch (RuntimeException e) {
+                breakOff(source, e);
+                return;
+            }
             if (piece == null) {
                 reset();
                 exchange.write(List.of(), true, exchange::end);
@@ -179,16 +186,26 @@ public final class ListingReply {
         exchange.resume(() -> sendNext(source));
     }
 
-    private @Nullable ByteBuffer pull(Listing.Source source) {
-        try {
-            return source.next();
-        } catch (RuntimeException e) {
-            if (e instanceof LedgerlineException failure && failure.code() == ErrorCode.CORRUPT) {
-                exchange.noteDamage(true);
-            }
-            source.failedMidway(e);
-            throw e;
+    /** The transfer is left unfinished in any case, so that no client takes a part for the whole. */
+    private void breakOff(Listing.Source source, RuntimeException failure) {
+        Problem problem = Problem.of(failure);
+        boolean isDamage = problem.code() == ErrorCode.CORRUPT;
+        if (isDamage) {
+            exchange.noteDamage(true);
         }
+        source.failedMidway(failure);
+        if (!isDamage || !contentType.equals(MediaTypes.JSON_LINES) || !exchange.hasChunks()) {
+            throw failure;
+        }
+        // Clients repeat only after busy, and the repeat may fall back on other objects.
+        Problem advice = Problem.of(ErrorCode.BUSY, problem.detail() + " This reply is incomplete. Ask again.");
+        String line = "{\"error\":" + new String(Problem.PROBLEM_JSON.encode(advice), UTF_8) + "}\n";
+        exchange.write(
+                List.of(UTF_8.encode(line)),
+                false,
+                () -> exchange.resume(() -> {
+                    throw failure;
+                }));
     }
 
     private void reset() {

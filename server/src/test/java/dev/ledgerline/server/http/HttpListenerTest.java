@@ -44,7 +44,7 @@ class HttpListenerTest {
                 Route.of("probe", "GET /probe", Role.ANYONE, Exchange::sendNoContent),
                 Route.of("hang", "GET /hang/{lane}/{table}", Role.ANYONE, this::hang),
                 Route.of("postpone", "GET /postpone", Role.ANYONE, this::postpone),
-                Route.of("list", "GET /list?pieces", Role.ANYONE, this::listThenFail));
+                Route.of("list", "GET /list?pieces&lines", Role.ANYONE, this::listThenFail));
         listener.serve(new Site(routes, (exchange, role) -> {}, path -> Problem.PROBLEM_JSON, () -> Sequencing.NONE));
     }
 
@@ -155,6 +155,21 @@ class HttpListenerTest {
     }
 
     @Test
+    void linesThatBreakOffEndWithTheDamageAndAskForARepeat() {
+        String sent = get("/list?pieces=3000&lines=true").untilClosed();
+
+        assertThat(sent.lines().filter(line -> line.startsWith("{\"error\":")))
+                .singleElement()
+                .asString()
+                .contains("\"code\":\"busy\"", "A part is damaged.");
+        assertThat(sent).doesNotContain("\r\n0\r\n");
+        Served.await(
+                "all is given back",
+                () -> openSources.get() == 0 && admission.streams().running() == 0);
+        get("/list?pieces=3000&lines=true").reply().problem(500, "corrupt");
+    }
+
+    @Test
     @KnownBug("deep-damage-breaks-one-reply")
     void soDoesTheFirstReply() {
         assertThatCode(get("/list?pieces=3000")::reply).doesNotThrowAnyException();
@@ -200,9 +215,10 @@ class HttpListenerTest {
 
     private void listThenFail(Exchange exchange) {
         long pieces = exchange.query().number("pieces");
+        String type = exchange.query().flag("lines") ? MediaTypes.JSON_LINES : "text/plain";
         exchange.runIn(
                 admission.reads(),
-                () -> ListingReply.send(exchange, "text/plain", reader -> reader.accept(new Failing(pieces))));
+                () -> ListingReply.send(exchange, type, reader -> reader.accept(new Failing(pieces))));
     }
 
     private final class Failing implements Listing.Source {
