@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -94,6 +96,22 @@ class SecurityTest {
             first.get(table, "Authorization: Bearer a-token-that-the-first-lacks token-that-may-read")
                     .expect(401);
         }
+    }
+
+    @Test
+    void theLongestAdminTokensStillLetACommitBePassedOn() throws IOException {
+        String tokens = Stream.of("a", "b", "c", "d")
+                        .map(letter -> "admin " + letter.repeat(7_000) + "\n")
+                        .collect(Collectors.joining())
+                + TOKENS.substring(1);
+        try (Served first = withTokens(tokens);
+                Served second = withTokens(tokens)) {
+            String table = first.create("t", as(Role.ADMIN));
+            assertThat(second.commit(table, adds(0, 1), as(Role.WRITE))).isEqualTo(1);
+            assertThat(second.get(table, as(Role.READ)).json().get("sequencer").asText())
+                    .isEqualTo(first.url());
+        }
+        assertThatThrownBy(() -> withTokens("admin " + "a".repeat(7_001))).hasMessageContaining("at most 7000");
     }
 
     @Test

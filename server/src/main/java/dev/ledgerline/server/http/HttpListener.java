@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * anything. Request threads run the steps that hold a place in a lane.
  */
 public final class HttpListener implements AutoCloseable {
-    static final int MAX_HEADER_BYTES = 32 << 10;
+    public static final int MAX_HEADER_BYTES = 32 << 10;
 
     private static final int NETWORK_THREADS = 12;
     private static final int SELECTORS = 2;

@@ -11,6 +11,7 @@ import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.server.http.HttpListener;
 import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.security.Tokens;
 import java.io.EOFException;
@@ -74,6 +75,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
         http.setIdleTimeout(IDLE_TIMEOUT.toMillis());
         http.setDestinationIdleTimeout(IDLE_TIMEOUT.toMillis());
         http.setFollowRedirects(false);
+        http.setMaxRequestHeadersSize(HttpListener.MAX_HEADER_BYTES);
         if (tls != null) {
             SslContextFactory.Client encryption = new SslContextFactory.Client();
             encryption.setSslContext(tls);

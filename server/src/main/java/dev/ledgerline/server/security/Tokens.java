@@ -27,6 +27,10 @@ public final class Tokens {
 
     private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
     private static final int MIN_LENGTH = 16;
+
+    /** {@link #MOST_SHOWN} of them must fit in the head of a call to another coordinator. */
+    private static final int MAX_ADMIN_LENGTH = 7_000;
+
     private static final Pattern LINE =
             Pattern.compile("(?i)(read|write|admin)\\s+([\\p{Graph}&&[^#]]{" + MIN_LENGTH + ",})(\\s+#.*)?");
 
@@ -108,6 +112,10 @@ public final class Tokens {
                             + MIN_LENGTH + " characters. `openssl rand -hex 32` makes one.");
         }
         Role role = Role.valueOf(words.group(1).toUpperCase(Locale.ROOT));
+        if (role == Role.ADMIN && words.group(2).length() > MAX_ADMIN_LENGTH) {
+            throw LedgerlineException.badRequest("Line " + number + " of " + file + ": an admin token may have at most "
+                    + MAX_ADMIN_LENGTH + " characters.");
+        }
         return new Token(role, words.group(2).getBytes(StandardCharsets.UTF_8));
     }
 
