@@ -27,7 +27,8 @@ These remain:
 
 **Fix** None for these. `verify` now counts as upkeep, which leaves connections to requests but saves no processor time.
 
-**Test** `SuccessionTest.aBusyCoordinatorThatHasBeenAwayTakesOverWithinThreeSeconds`, and `CatchUpTest`. No test shows the causes that remain.
+**Test** `SuccessionTest.aBusyCoordinatorThatHasBeenAwayTakesOverWithinThreeSeconds`, and `CatchUpTest`. `SuccessionTest.soDoesOneThatInheritsAHundredTables` is expected to fail. It counts
+the successor's calls to the store, 27 for each table, at 5 ms each on one core: 14 s. It uses no real time. No test shows the other causes.
 
 **Runs on a busy machine** All are `check/run local --partitions --minio … --seconds 170` on ten cores, with a load average of up to 190 on the
 machine's 32. None kept the 3 s. Those that ran to their end broke no other promise.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.log.Entry;
@@ -17,8 +18,10 @@ import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SuccessionTest {
@@ -141,6 +144,37 @@ class SuccessionTest {
             away.send(Edit.add("b", 1), CommitOptions.NONE);
 
             assertThat(Duration.ofNanos(cluster.clock.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(3));
+        }
+    }
+
+    /** As above, but with many tables, whose takeovers share that core. */
+    @Test
+    @KnownBug("failover-on-busy-coordinators")
+    void soDoesOneThatInheritsAHundredTables() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node frozen = cluster.startRemote("frozen");
+            Cluster.Node busy = cluster.startRemote("busy");
+            List<String> tables = IntStream.range(0, 100).mapToObj(i -> "t" + i).toList();
+            for (String name : tables) {
+                frozen.ledger.create(name, Cluster.DEFINITION);
+                TableFixture.commit(frozen.ledger.table(name), Edit.add("a", 1), true, CommitOptions.NONE);
+                TableFixture.commit(busy.ledger.table(name), Edit.add("b", 1), true, CommitOptions.NONE);
+            }
+            AtomicInteger calls = new AtomicInteger();
+            Set<StoreStep.Kind> counted = Set.of(StoreStep.Kind.CREATE, StoreStep.Kind.READ, StoreStep.Kind.LIST);
+            busy.store.onEveryStep(step -> calls.addAndGet(counted.contains(step.kind()) ? 1 : 0));
+            busy.hearsPings = false;
+            busy.link = delivery -> {
+                throw new PeerUnreachableException("frozen");
+            };
+
+            for (String name : tables) {
+                TableFixture.commit(busy.ledger.table(name), Edit.add("c", 1), true, CommitOptions.NONE);
+            }
+
+            Duration silence = Duration.ofSeconds(1);
+            assertThat(Duration.ofMillis(5).multipliedBy(calls.get()).plus(silence))
+                    .isLessThan(Duration.ofSeconds(3));
         }
     }
 
