@@ -2,9 +2,9 @@
 
 Fixed. Breaks W2, E11 and D8.
 
-**Found by** the author, from a lead that a sound partition of nulls was refused.
+**Found by** the author, from a lead that a sound partition of nulls was refused, and at the same time by the independent test of other formats.
 
-**How it showed.** Polars 1.44 wrote 240,000 rows as one row group, with every second value null. `append`, `--register`, `query` and `verify --data` read all values as null, so an append lost them.
+**How it showed.** Polars 1.44 wrote 240,000 rows as one row group, with every second value null. `append`, `--register`, `query` and `verify --data` read all values as null, so an append or a merge lost them, and `delete` with `IS NULL` removed their rows.
 A filter in PyIceberg found none. A stored partition column of only nulls was refused, and one with values passed for null.
 
 **Cause.** Polars counts the nulls of a dictionary column once for each page, which needs a `row_group_size` or `data_page_size` other than its default. Where that comes to the number of values, DuckDB does not read the chunk, and other readers skip it in filters.
