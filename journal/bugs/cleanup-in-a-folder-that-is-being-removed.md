@@ -22,3 +22,14 @@ bucket by listing version ids, and in other buckets by listing ETags, which beco
 that is held up while the folder is removed and the name used again still deletes the new log's slots of the same numbers, unless versioning
 is on. With no condition, only names that differ from log to log would stop it, which is a new stored format. The same holds
 in a directory whose files are removed while its folders stay, and on systems where Java cannot delete through a folder's handle.
+
+**Tried and failed.** Every condition that a delete can carry was sent, with a wrong value, to MinIO RELEASE.2025-01-20 without versioning. Each time the object went:
+
+| Request | Condition |
+| --- | --- |
+| `DELETE` | `If-Match`, also with `versionId=null`; `If-Unmodified-Since`; `x-amz-if-match-size`; `x-amz-if-match-last-modified-time` |
+| batch delete | `ETag`, `Size` and `LastModifiedTime` |
+
+So the server cannot tell a late delete from a timely one, and the sender can be paused after any check of its own. A `PUT` with `If-Match` was refused rightly, but
+it can only empty a slot, which then counts as damaged and still needs a delete. Not built: signing each delete to expire, and keeping a note outside the table's folder that makes a create
+wait until then. That is a new stored object, rests on clocks, and blocks the name after a crash.

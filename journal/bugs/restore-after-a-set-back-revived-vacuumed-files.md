@@ -12,7 +12,9 @@ Fixed. Breaks R5 and O6.
 
 **What remains.** Such a version is [still planned](vacuumed-versions-are-planned-after-a-set-back.md).
 
-**Tried and failed.** Refusing for every missing file stopped restores of tables whose entries name no files in their folder, which the script of operator/02 showed. So the guard now stands aside if the first live entry has no file either. It thus also does for a table that has lost that very file, and still refuses such a table if it has no live entry.
+**Tried and failed.** Refusing for every missing file stopped restores of tables whose entries name no files in their folder, which the script of operator/02 showed. Standing aside if the first live entry had no file either let vacuumed files through, since after a set-back that one can be gone too, and it refused such a table once it was empty. An independent test showed both.
+
+**Now** the guard stands aside if none of about 128 live entries, from all runs, has a file. For an empty table it does if the sequencer's term is still the one that replaced the version, since a set-back ends the term. An emptied table whose files lie elsewhere is still refused after a takeover, because its store equals that of one whose files vacuum took. Commit one of its entries first.
 
 **Test.** `RestoreOfLostFilesTest`.
 

@@ -72,17 +72,19 @@ final class Deletions {
     /** Names each object by its versions, or else by its ETag, which S3 compares and MinIO ignores. */
     Deletion aimAt(List<String> keys) {
         if (keys.isEmpty()) {
-            return () -> {};
+            return () -> true;
         } else if (keepsVersions()) {
             List<Version> versions = explainingRefusal(() -> versionsOf(keys));
             return () -> explainingRefusal(() -> remove(versions));
         }
         List<ObjectIdentifier> tagged = tagsOf(inOrder(keys));
         return () -> {
-            if (send(tagged.stream()).marked()) {
-                isVersioned = true;
-                deleteVersions(keys);
+            Deleted plainly = send(tagged.stream());
+            if (!plainly.marked()) {
+                return plainly.settled();
             }
+            isVersioned = true;
+            return deleteVersions(keys) && plainly.settled();
         };
     }
 

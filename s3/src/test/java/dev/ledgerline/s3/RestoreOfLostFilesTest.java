@@ -13,8 +13,10 @@ import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.TableFixture;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,11 +27,15 @@ import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 class RestoreOfLostFilesTest {
     private static final S3Server SERVER = S3Server.inMemory();
 
+    private final TestResources resources = TestResources.create(96 << 20);
+    private final List<Ledger> ledgers = new ArrayList<>();
+
     @Test
     void aRestoreMakesNoMissingFileLive() {
-        inVersionedBucket((store, table) -> {
-            TableFixture.commit(table, Edit.add("taken", 1), true, CommitOptions.NONE);
-            TableFixture.commit(table, Edit.remove("taken"), true, CommitOptions.NONE);
+        inVersionedBucket((store, before) -> {
+            TableFixture.commit(before, Edit.add("taken", 1), true, CommitOptions.NONE);
+            TableFixture.commit(before, Edit.remove("taken"), true, CommitOptions.NONE);
+            Table table = restart(store).table("t");
 
             assertThatThrownBy(() -> table.restore(1, CommitOptions.NONE)).hasMessageContaining("its file taken");
             assertThat(table.describe(At.newest()).version()).isEqualTo(2);
@@ -39,6 +45,29 @@ class RestoreOfLostFilesTest {
             assertThat(table.restore(1, keyed)).isEqualTo(3);
             store.delete(List.of("t/taken"));
             assertThat(table.restore(1, keyed)).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void norIfVacuumTookTheFirstLiveFileToo() {
+        inVersionedBucket((store, table) -> {
+            for (String path : List.of("a-taken", "b-taken", "c-kept")) {
+                TableFixture.commit(table, Edit.add(path, 1), true, CommitOptions.NONE);
+            }
+            TableFixture.commit(table, Edit.remove("b-taken"), true, CommitOptions.NONE);
+            store.create("t/c-kept", ByteBuffer.allocate(1));
+
+            assertThatThrownBy(() -> table.restore(3, CommitOptions.NONE)).hasMessageContaining("its file b-taken");
+        });
+    }
+
+    @Test
+    void theRemovalOfEverythingCanBeUndoneWhereNoSetBackCanHaveCome() {
+        inVersionedBucket((store, table) -> {
+            TableFixture.commit(table, Edit.add("elsewhere", 1), true, CommitOptions.NONE);
+            TableFixture.commit(table, Edit.remove("elsewhere"), true, CommitOptions.NONE);
+
+            assertThat(table.restore(1, CommitOptions.NONE)).isEqualTo(3);
         });
     }
 
@@ -59,16 +88,25 @@ class RestoreOfLostFilesTest {
         });
     }
 
-    private static void inVersionedBucket(BiConsumer<Store, Table> test) {
-        try (S3Client client = S3Server.clientFor(SERVER.endpoint());
-                TestResources resources = TestResources.create(96 << 20)) {
+    private void inVersionedBucket(BiConsumer<Store, Table> test) {
+        try (S3Client client = S3Server.clientFor(SERVER.endpoint())) {
             Store store = S3StoreProvider.open(SERVER.newLocation(), client);
             client.putBucketVersioning(
                     put -> put.bucket(URI.create(store.location()).getHost())
                             .versioningConfiguration(config -> config.status(BucketVersioningStatus.ENABLED)));
-            Ledger ledger = Ledger.embedded(store, resources.resources());
-            test.accept(store, ledger.create("t", TableFixture.DEFINITION));
-            ledger.planner().close();
+            test.accept(store, restart(store).create("t", TableFixture.DEFINITION));
         }
+    }
+
+    private Ledger restart(Store store) {
+        Ledger ledger = Ledger.embedded(store, resources.resources());
+        ledgers.add(ledger);
+        return ledger;
+    }
+
+    @AfterEach
+    void close() {
+        ledgers.forEach(ledger -> ledger.planner().close());
+        resources.close();
     }
 }

@@ -42,6 +42,7 @@ public final class Leader {
 
     /** Returns the id of the table that {@code key} has created, now or before. */
     String create(String key, String id, TableDefinition definition, @Nullable Long checkedSlot) {
+        long arrivedMillis = table.clock().latestMillis();
         return once(key, id, NameRefusal.ofCreate(table.name(), key), draft -> {
             Identity last = draft.identity();
             if (checkedSlot != null
@@ -52,7 +53,7 @@ public final class Leader {
                 throw new NotSequencerException();
             }
             requireRefusalsKeptSince(checkedSlot, draft);
-            return List.of(new Entry.Created(id, definition, table.nowMillis(), key));
+            return List.of(new Entry.Created(id, definition, dateOf(arrivedMillis), key));
         });
     }
 
@@ -92,13 +93,14 @@ public final class Leader {
     private @Nullable String decide(String key, NameRefusal refusal, Proposal write, boolean opensSlot) {
         AtomicReference<@Nullable String> earlier = new AtomicReference<>();
         AtomicReference<@Nullable LedgerlineException> conflict = new AtomicReference<>();
+        long arrivedMillis = table.clock().latestMillis();
         table.sequencer().submit(new Proposal() {
             @Override
             public List<Entry> decide(TableState draft) {
                 earlier.set(draft.tableOfKey(key));
                 conflict.set(earlier.get() == null ? refusal.in(draft) : null);
                 if (conflict.get() != null) {
-                    return refusal.isLoggedIn(draft) ? List.of() : List.of(refusal.entry(draft, table.nowMillis()));
+                    return refusal.isLoggedIn(draft) ? List.of() : List.of(refusal.entry(draft, dateOf(arrivedMillis)));
                 }
                 return earlier.get() == null ? write.decide(draft) : List.of();
             }
@@ -113,6 +115,11 @@ public final class Leader {
             throw refused;
         }
         return earlier.get();
+    }
+
+    /** By the later of two clocks, since a key that is dated too early makes the older ones seem to be kept too. */
+    private long dateOf(long arrivedMillis) {
+        return Math.max(arrivedMillis, table.nowMillis());
     }
 
     Pending<CommitResult> commit(CommitRequest request, @Nullable Findings findings) {

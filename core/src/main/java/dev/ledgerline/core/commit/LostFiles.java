@@ -7,7 +7,7 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.LiveRun;
-import dev.ledgerline.core.snapshot.Snapshot;
+import dev.ledgerline.core.state.TableState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,25 +22,28 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class LostFiles {
     private static final int BATCH_FILES = 1024;
+    private static final int SAMPLED_FILES = 128;
 
     private final TableLog table;
+    private final long restored;
     private final Set<RunId> whole = new HashSet<>();
     private boolean isMoot;
 
-    LostFiles(TableLog table) {
+    LostFiles(TableLog table, long restored) {
+        this.restored = restored;
         this.table = table;
     }
 
     /** A path that the table's own folder lacks, or null. Vacuum never deletes an imported file. */
     @Nullable
-    String anyIn(List<RunRef> adds, Snapshot newest) {
+    String anyIn(List<RunRef> adds, TableState head) {
         if (isMoot || !table.dataFiles().keepsVersions()) {
             return null;
         }
         for (RunRef run : adds) {
             String lost = whole.contains(run.id()) ? null : anyIn(run);
             if (lost != null) {
-                isMoot = keepsFilesElsewhere(newest);
+                isMoot = keepsFilesElsewhere(head);
                 return isMoot ? null : lost;
             }
             whole.add(run.id());
@@ -48,19 +51,42 @@ final class LostFiles {
         return null;
     }
 
-    /** No vacuum takes a live file. So if a live entry has none, an absent file says nothing about this table. */
-    private boolean keepsFilesElsewhere(Snapshot newest) {
-        for (LiveRun live : newest.runs()) {
-            MaskedRun run = table.storage().open(live);
-            RoaringBitmap rows = RoaringBitmap.bitmapOfRange(0, run.run().rows());
-            run.dead().removeFrom(rows);
-            for (EntryCursor entry = run.run().entries(rows); entry.advance(); ) {
-                if ((entry.flags() & RowBatch.EXTERNAL) == 0) {
-                    return table.dataFiles().size(entry.path()) < 0;
-                }
+    /**
+     * If none of a sample of live entries has a file, an absent one says nothing about this table. One entry is too few,
+     * since a set-back also makes vacuumed files live. With no live entry there is only the log to go by.
+     */
+    private boolean keepsFilesElsewhere(TableState head) {
+        List<String> sample = new ArrayList<>();
+        List<LiveRun> runs = head.files().runs();
+        for (LiveRun run : runs) {
+            sample.addAll(someOwnPaths(table.storage().open(run), Math.max(2, SAMPLED_FILES / runs.size())));
+        }
+        return sample.isEmpty() ? !mayHaveBeenSetBack(head) : anyOf(sample, true) == null;
+    }
+
+    /** Up to {@code count} of them, from all over the run. */
+    private static List<String> someOwnPaths(MaskedRun run, int count) {
+        RoaringBitmap live = RoaringBitmap.bitmapOfRange(0, run.run().rows());
+        run.dead().removeFrom(live);
+        long rows = live.getLongCardinality();
+        RoaringBitmap chosen = new RoaringBitmap();
+        for (int i = 0; rows > 0 && i < count; i++) {
+            chosen.add(live.select((int) ((rows - 1) * i / (count - 1))));
+        }
+        List<String> paths = new ArrayList<>();
+        for (EntryCursor entry = run.run().entries(chosen); entry.advance(); ) {
+            if ((entry.flags() & RowBatch.EXTERNAL) == 0) {
+                paths.add(entry.path());
             }
         }
-        return false;
+        return paths;
+    }
+
+    /** Coordinators are stopped for a set-back, so none has come within the term that replaced the version. */
+    private boolean mayHaveBeenSetBack(TableState head) {
+        return head.sequencer() == null
+                || table.versions().slotOf(head, restored + 1).term()
+                        != head.sequencer().term();
     }
 
     private @Nullable String anyIn(RunRef run) {
@@ -70,23 +96,23 @@ final class LostFiles {
                 batch.add(entry.path());
             }
             if (batch.size() == BATCH_FILES) {
-                String lost = anyOf(batch);
+                String lost = anyOf(batch, false);
                 if (lost != null) {
                     return lost;
                 }
                 batch.clear();
             }
         }
-        return anyOf(batch);
+        return anyOf(batch, false);
     }
 
-    private @Nullable String anyOf(List<String> paths) {
-        AtomicReference<@Nullable String> lost = new AtomicReference<>();
+    private @Nullable String anyOf(List<String> paths, boolean isStored) {
+        AtomicReference<@Nullable String> found = new AtomicReference<>();
         table.storage().resources().cores().forEachBlocking(paths.size(), i -> {
-            if (lost.get() == null && table.dataFiles().size(paths.get(i)) < 0) {
-                lost.set(paths.get(i));
+            if (found.get() == null && (table.dataFiles().size(paths.get(i)) >= 0) == isStored) {
+                found.set(paths.get(i));
             }
         });
-        return lost.get();
+        return found.get();
     }
 }

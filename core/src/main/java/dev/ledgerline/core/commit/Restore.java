@@ -59,7 +59,7 @@ final class Restore implements Proposal {
         this.key = new KeySearch(table.storage(), request.key());
         this.absence = new KeyAbsence(table, request);
         this.refusal = new LastingRefusal(table.storage(), request);
-        this.lostFiles = new LostFiles(table);
+        this.lostFiles = new LostFiles(table, restored);
     }
 
     /** Returns the version that the request has, now or from before. */
@@ -118,7 +118,7 @@ final class Restore implements Proposal {
         if (!isDecided(head)) {
             actions.advance(head);
             killed = actions.killedIn(head.files());
-            String lost = lostFiles.anyIn(actions.adds(), head.files());
+            String lost = lostFiles.anyIn(actions.adds(), head);
             if (lost != null) {
                 expired = new LedgerlineException(
                         ErrorCode.VERSION_EXPIRED,

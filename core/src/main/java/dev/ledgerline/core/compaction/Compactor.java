@@ -4,6 +4,7 @@ import dev.ledgerline.core.checkpoint.Adoption;
 import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.checkpoint.Previews;
 import dev.ledgerline.core.log.DatedRun;
+import dev.ledgerline.core.log.Receipts;
 import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.plan.Planner;
@@ -21,6 +22,7 @@ import dev.ledgerline.core.snapshot.Rewrite;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -285,10 +287,10 @@ public final class Compactor {
         if (!unsaved.isEmpty()) {
             jobs.add(new Job(Kind.DEAD_ROWS, List.of(), 0, () -> saveDeadRows(unsaved, state.slot())));
         }
+        Duration keysKeptFor = Receipts.keptFor(state.definition().keyRetention());
         List<DatedRun> expiredKeys = state.layout().keys().stream()
-                .filter(run -> run.hasExpired(state.definition().keyRetention(), nowMillis))
-                .filter(run ->
-                        !table.versions().cameLateWithin(state.definition().keyRetention(), state, run.newestVersion()))
+                .filter(run -> run.hasExpired(keysKeptFor, nowMillis))
+                .filter(run -> !table.versions().cameLateWithin(keysKeptFor, state, run.newestVersion()))
                 .toList();
         if (!expiredKeys.isEmpty()) {
             jobs.add(new Job(

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import java.time.Duration;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,12 +9,23 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable list of receipts, with the hashes of their keys side by side, since every commit searches them all. */
 public final class Receipts extends AbstractList<Receipt> implements RandomAccess {
+    /** A write of this age is never refused, or a table that keeps its keys for no time could take no keyed write. */
+    public static final Duration ALWAYS_YOUNG = Duration.ofSeconds(2);
+
+    /** By so much, one wrong clock can shorten a period. */
+    private static final Duration CLOCK_ALLOWANCE = Duration.ofSeconds(2);
+
     private final Receipt[] receipts;
     private final int[] hashes;
 
     private Receipts(Receipt[] receipts, int[] hashes) {
         this.receipts = receipts;
         this.hashes = hashes;
+    }
+
+    /** How long a key is really kept: for as long as a copy of its write can pass for young. */
+    public static Duration keptFor(Duration keyRetention) {
+        return (keyRetention.compareTo(ALWAYS_YOUNG) > 0 ? keyRetention : ALWAYS_YOUNG).plus(CLOCK_ALLOWANCE);
     }
 
     public static Receipts of(List<Receipt> receipts) {

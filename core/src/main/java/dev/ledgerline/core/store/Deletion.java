@@ -1,11 +1,12 @@
 package dev.ledgerline.core.store;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** A delete that has been {@linkplain Store#aimAt aimed}. Closing it deletes nothing. For one thread. */
 public interface Deletion extends AutoCloseable {
     /** Like {@link Store#delete}. */
-    void run();
+    boolean run();
 
     @Override
     default void close() {}
@@ -15,8 +16,10 @@ public interface Deletion extends AutoCloseable {
         Deletion aimed = this;
         return new Deletion() {
             @Override
-            public void run() {
-                runner.accept(aimed::run);
+            public boolean run() {
+                AtomicBoolean settled = new AtomicBoolean();
+                runner.accept(() -> settled.set(aimed.run()));
+                return settled.get();
             }
 
             @Override

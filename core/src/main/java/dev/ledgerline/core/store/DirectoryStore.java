@@ -175,8 +175,8 @@ final class DirectoryStore implements Store {
         }
         return new Deletion() {
             @Override
-            public void run() {
-                delete(names, handles::delete);
+            public boolean run() {
+                return delete(names, handles::delete);
             }
 
             @Override

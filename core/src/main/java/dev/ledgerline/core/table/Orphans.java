@@ -56,7 +56,7 @@ final class Orphans {
             }
             round(noted, state, dryRun, delete);
             if (!dryRun) {
-                dataFiles.delete(overdue.subList(0, taken));
+                new OwnFolder(table.log().origin(), dataFiles).delete(overdue.subList(0, taken));
             }
             overdue = notes.overdue(nowMillis, overdue.get(taken - 1), NOTES_PER_ROUND);
         }

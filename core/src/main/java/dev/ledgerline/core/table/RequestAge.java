@@ -1,5 +1,7 @@
 package dev.ledgerline.core.table;
 
+import static dev.ledgerline.core.log.Receipts.ALWAYS_YOUNG;
+
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cluster.AgeCheck;
@@ -15,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a write out once it is so old that the key of another copy of it may have been forgotten. Without a key of the caller's, the only other copy is one that this process sent. */
 final class RequestAge {
-    /** Or a table that keeps its keys for no time could take no keyed write. */
-    private static final Duration ALWAYS_YOUNG = Duration.ofSeconds(2);
-
     private RequestAge() {}
 
     /** For each delivery to a sequencer, since this process may have been paused after the last. */

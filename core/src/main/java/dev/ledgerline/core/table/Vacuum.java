@@ -306,7 +306,7 @@ public final class Vacuum {
                 List<String> batch =
                         names.subList(i * DELETES_AT_ONCE, Math.min(names.size(), (i + 1) * DELETES_AT_ONCE));
                 try {
-                    if (!dataFiles.delete(batch)) {
+                    if (!new OwnFolder(table.log().origin(), dataFiles).delete(batch)) {
                         unsettled.addAll(batch);
                     }
                 } catch (LedgerlineException e) {

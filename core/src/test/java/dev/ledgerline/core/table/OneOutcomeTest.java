@@ -262,6 +262,48 @@ class OneOutcomeTest {
     }
 
     @Test
+    void aKeyOutlastsAWriteThatCountsAsYoungHoweverShortTheirRetention() {
+        Table table = sequencer.ledger.create("brief", Cluster.DEFINITION.withKeyRetention(Duration.ZERO));
+        Table held = sequencer.ledger.table("brief").forRequestOfAge(Duration.ZERO);
+        TableFixture.commit(table, Edit.add("a", 1), true, KEYED);
+        table.checkpoint(false);
+        cluster.clock.advance(Duration.ofMillis(1900));
+        sequencer.ledger.compactDue(Compactor.Size.SMALL);
+
+        assertThat(TableFixture.commit(held, Edit.add("a", 1), true, KEYED)).isOne();
+    }
+
+    @Test
+    void aSequencersSlowClockMakesNoOldCreateOrDropLookYoung() {
+        try (Cluster slow = new Cluster(Cluster.DEFINITION)) {
+            long offsetMillis = slow.clock.nowMillis() - slow.clock.nanoTime() / 1_000_000;
+            slow.store.setClock(() -> offsetMillis + slow.clock.nanoTime() / 1_000_000);
+            Ledger ledger = slow.start().ledger;
+            slow.clock.setWrongBy(Duration.ofMinutes(-5));
+            ledger.create("often", Cluster.DEFINITION).drop("drop");
+            ledger.create("refused", Cluster.DEFINITION);
+            assertRefused(ErrorCode.CONFLICT, () -> ledger.create("refused", Cluster.DEFINITION, "create"));
+            Duration held = Duration.ofSeconds(10);
+            slow.clock.advance(held);
+            for (int i = 0; i <= Identity.KEPT_KEYS / 2; i++) {
+                ledger.create("often", Cluster.DEFINITION).drop();
+                for (String key : List.of("a" + i, "b" + i)) {
+                    assertRefused(ErrorCode.CONFLICT, () -> ledger.create("refused", Cluster.DEFINITION, key));
+                }
+            }
+            ledger.create("often", Cluster.DEFINITION);
+            ledger.table("refused").drop();
+            slow.clock.setWrongBy(Duration.ZERO);
+
+            assertRefused(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    () -> ledger.table("often").forRequestOfAge(held).drop("drop"));
+            assertRefused(
+                    ErrorCode.OUTCOME_UNKNOWN, () -> ledger.create("refused", Cluster.DEFINITION, "create", held));
+        }
+    }
+
+    @Test
     void aYoungWriteLandsThoughItsCoordinatorHasNotSeenKeysBeingForgotten() {
         follower.assertCurrent();
         outliveTheKeyOfAFileThatIsRemoved();

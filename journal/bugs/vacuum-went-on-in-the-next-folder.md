@@ -1,0 +1,19 @@
+# Vacuum deleted the live files of the folder that replaced its table's
+
+Fixed in a directory and in a versioned bucket. Breaks O6 and K9.
+
+**Found by** the independent test of the operator's tools.
+
+**How it showed.** A backup was renamed into a served store during a vacuum, which then deleted nearly all of the backup's 30,000 live files. A paused vacuum did the same to
+a table that was dropped, removed, created again and loaded with the same file names.
+
+**Cause.** A claim goes with its folder. Vacuum deleted by path, batch after batch, and never asked whether the log was still the one that held the claim.
+
+**Fix.** Like cleanup, vacuum aims each batch, checks slot 0 and the folder's inode, and only then deletes (`OwnFolder`). So do its deletes of writers' notes.
+
+**Test.** `VacuumOfAReplacedFolderTest`.
+
+**Cost.** One read of slot 0 for each batch, and in a directory for each folder of a batch, whose folders are now synced one by one. Not timed.
+
+**What is left.** A bucket without versioning gets the check but no aim, which would list every name between a batch's first and last, and which
+[MinIO ignores](cleanup-in-a-folder-that-is-being-removed.md). There the batches that are held up after their check can still reach reused file names.
