@@ -2,7 +2,7 @@
 
 Fixed. Nothing was lost.
 
-**Found by** the fault check, once, in a run during which the machine's clock stepped forward. The cause was found by reading, and fits that run, which was not repeated.
+**Found by** the fault check, once, in a run during which the machine's clock stepped forward. The cause was found by reading, and fits that run, which was not repeated. The independent check of the clients' record then showed it with a slow clock at the sequencer.
 
 **How it showed.** `vacuum` failed with "The table changed under the vacuum", and deleted nothing, although the table had not changed.
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,30 +34,40 @@ final class VerifyCommand implements Callable<Integer> {
             long objects,
             boolean dataFilesRead,
             List<String> problems,
-            List<String> notices) {}
+            List<String> notices,
+            List<String> olderVersions) {}
 
     @Override
     public Integer call() throws IOException {
         Report report = upkeep.run(
                 "Verifying",
                 this::verifyRemotely,
-                table -> withData(table.verify(), version -> DataVerifier.findingsOf(table, version)));
+                table -> withData(
+                        table.verify(),
+                        version -> DataVerifier.findingsOf(table, version),
+                        () -> OlderFiles.of(table)));
         output.print(
-                report, () -> describe(report) + listed("Some files are kept from other engines:", report.notices()));
+                report,
+                () -> describe(report)
+                        + listed("Some files are kept from other engines:", report.notices())
+                        + listed("Not every older version can be read:", report.olderVersions()));
         return report.problems().isEmpty() ? 0 : ExitCodes.FAILED;
     }
 
     private Report verifyRemotely(TableClient named) {
         TableClient table = data ? named.withId(named.describe().id()) : named;
-        return withData(table.verify(), version -> DataVerifier.findingsOf(table, version));
+        return withData(table.verify(), version -> DataVerifier.findingsOf(table, version), () -> OlderFiles.of(table));
     }
 
     /** A damaged log may list the wrong files, so its problems come first. */
-    private Report withData(VerifyReport log, LongFunction<DataVerifier.Findings> ofData) {
+    private Report withData(VerifyReport log, LongFunction<DataVerifier.Findings> ofData, Supplier<OlderFiles> older) {
         boolean reads = data && log.problems().isEmpty();
         DataVerifier.Findings found =
                 reads ? ofData.apply(log.version()) : new DataVerifier.Findings(log.problems(), List.of());
-        return new Report(log.version(), log.files(), log.objects(), reads, found.problems(), found.notices());
+        List<String> olderVersions =
+                reads ? older.get().lossBefore(log.version()).stream().toList() : List.of();
+        return new Report(
+                log.version(), log.files(), log.objects(), reads, found.problems(), found.notices(), olderVersions);
     }
 
     private static String describe(Report report) {

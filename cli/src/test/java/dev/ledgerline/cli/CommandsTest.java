@@ -14,6 +14,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -207,6 +208,22 @@ class CommandsTest {
         assertThat(all).contains("SLOT", "ROOT", "light.parquet");
         assertThat(product.output("inspect", product.store() + "/" + table + "/_ledgerline/" + Log.nameOf(0)))
                 .contains("SLOT");
+    }
+
+    @Test
+    void verifyNamesARetainedVersionThatLacksAFile() throws IOException {
+        String plain = table + "-plain";
+        product.output("create", plain, "--schema", "id long");
+        for (String actions : List.of("{\"add\":{\"path\":\"light.parquet\",\"size\":1}}\n", REMOVE_LIGHT)) {
+            assertThat(product.runWithInput(actions, "commit", plain).status()).isZero();
+        }
+
+        assertThat(product.output("verify", plain, "--data"))
+                .contains("Version 2 is sound", "Version 1 is still offered, but its file light.parquet is missing")
+                .isEqualTo(product.output("verify", plain, "--data", "--store", product.store()));
+
+        Files.createFile(Path.of(product.store(), plain, "light.parquet"));
+        assertThat(product.output("verify", plain, "--data")).doesNotContain("missing");
     }
 
     @Test

@@ -17,4 +17,7 @@ public interface DataFileCheck {
      * @param notices told of each sound file that some other engine would misread
      */
     List<String> problemsOf(TableInfo table, List<DataFile> files, Consumer<String> notices);
+
+    /** Those of {@code paths} that lie neither in the table's folder nor under its root. */
+    List<String> missingAmong(TableInfo table, List<String> paths);
 }

@@ -5,7 +5,9 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.action.PathRules;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +35,7 @@ public final class WriteNotes {
 
     private final Store folder;
     private final Platform platform;
+    private final RetentionClock clock;
 
     private record Note(String tableId, List<String> paths) {}
 
@@ -40,6 +43,7 @@ public final class WriteNotes {
     public WriteNotes(Store folder, Platform platform) {
         this.folder = folder;
         this.platform = platform;
+        this.clock = new RetentionClock(folder, platform);
     }
 
     /** Returns the names of the new notes. */
@@ -47,11 +51,20 @@ public final class WriteNotes {
         List<String> names = new ArrayList<>();
         for (int from = 0; from < paths.size(); from += PATHS_PER_NOTE) {
             Note note = new Note(tableId, paths.subList(from, Math.min(paths.size(), from + PATHS_PER_NOTE)));
-            String name = startOfNames(platform.nowMillis()) + new UUID(platform.randomLong(), platform.randomLong());
+            String name = startOfNames(nowMillis()) + new UUID(platform.randomLong(), platform.randomLong());
             folder.create(name, ByteBuffer.wrap(Json.toBytes(note)));
             names.add(name);
         }
         return names;
+    }
+
+    /** Also by the store's clock, or the note of a writer whose own is slow would be overdue at once. */
+    private long nowMillis() {
+        try {
+            return clock.latestMillis();
+        } catch (StoreException untold) {
+            return platform.nowMillis();
+        }
     }
 
     /** For a writer whose files are committed or deleted. Never fails, since vacuum deletes a note that is left. */

@@ -12,6 +12,7 @@ import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,6 +47,18 @@ class OrphansTest {
 
         assertThat(folder.list("", "_ledgerline/~", 10)).containsExactly("nobody's");
         assertThat(vacuum.version()).isZero();
+    }
+
+    @Test
+    void aWriterWhoseClockIsSlowHasItsTimeToo() {
+        long nowMillis = cluster.clock.nowMillis();
+        cluster.store.setClock(() -> nowMillis);
+        cluster.clock.setWrongBy(WriteNotes.PATIENCE.plusHours(1).negated());
+        new WriteNotes(cluster.store.under(TableFixture.NAME), cluster.clock).write(tableId, List.of("new"));
+        folder.create("new", ByteBuffer.allocate(1));
+        cluster.clock.setWrongBy(Duration.ZERO);
+
+        assertThat(deletedBy(vacuum, false)).isEmpty();
     }
 
     @Test

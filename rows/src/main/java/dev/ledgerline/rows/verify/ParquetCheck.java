@@ -20,6 +20,7 @@ import dev.ledgerline.rows.parquet.ParquetGroup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -53,6 +54,17 @@ public final class ParquetCheck implements DataFileCheck {
             }
         }
         return problems;
+    }
+
+    @Override
+    public List<String> missingAmong(TableInfo table, List<String> paths) {
+        TableFolder folder = new TableFolder(table.location());
+        String root = table.definition().root();
+        return paths.parallelStream()
+                .filter(path -> folder.storedSize(DataFile.of(path, 0)) < 0)
+                .filter(path ->
+                        root == null || folder.storedSize(new DataFile(path, 0, 0, Map.of(), null, true, root)) < 0)
+                .toList();
     }
 
     /** One unreadable file fails the query for all, so the files are halved until it is alone. */
