@@ -68,7 +68,7 @@ final class CsvFile extends TextFile {
             int[] columns = columns(names, cells);
             boolean hasNoQuotes = raw.at(line).stream().noneMatch(CsvFile::isQuoted);
             QueryMarks marks = new QueryMarks(names, line, raw, header);
-            StrayQuotes quotes = new StrayQuotes(layout.separator(), names, !hasNoQuotes, raw);
+            StrayQuotes quotes = new StrayQuotes(layout.separator(), names.size(), !hasNoQuotes, raw);
             boolean isHeaderBare = hasNoQuotes || marks.explainHeader();
             // A writer that quotes everything quotes missing values too.
             Cells.Blank blank = !isHeaderBare && quotesItsHeader(layout) ? Cells.Blank.NULL : Cells.Blank.EMPTY;

@@ -13,21 +13,15 @@ final class StrayQuotes {
 
     private final char separator;
     private final RawLines raw;
-
-    /** Up to the last name. */
-    private int width;
-
+    private final int width;
     private boolean writerQuotes;
     private @Nullable Doubt doubt;
 
-    StrayQuotes(char separator, List<@Nullable String> names, boolean headerHasQuotes, RawLines raw) {
+    StrayQuotes(char separator, int width, boolean headerHasQuotes, RawLines raw) {
         this.separator = separator;
         this.raw = raw;
         writerQuotes = headerHasQuotes;
-        width = names.size();
-        while (CsvLayout.filled(names.subList(width - 1, width)) == 0) {
-            width--;
-        }
+        this.width = width;
     }
 
     void see(List<@Nullable String> row, long line) throws IOException {
@@ -42,7 +36,8 @@ final class StrayQuotes {
                 if (holdsOtherRows(field, row.size())) {
                     throw refusal();
                 }
-                writerQuotes = writerQuotes || !raw.textOf(line, row).lines().allMatch(this::mayBeRow);
+                writerQuotes = writerQuotes
+                        || !raw.textOf(line, row).lines().allMatch(text -> mayBeRow(text, Math.min(width, row.size())));
                 doubt = Objects.requireNonNullElseGet(doubt, () -> new Doubt(line, refusal()));
             }
             if (!writerQuotes && field.indexOf('"') >= 0) {
@@ -63,9 +58,9 @@ final class StrayQuotes {
     }
 
     /** Whether a line would be read or skipped if quotes meant nothing. */
-    private boolean mayBeRow(String line) {
+    private boolean mayBeRow(String line, int needed) {
         List<String> fields = List.of(line.split(Pattern.quote(String.valueOf(separator)), -1));
-        return fields.stream().skip(fields.size() < width ? 0 : width).allMatch(String::isBlank);
+        return fields.stream().skip(fields.size() < needed ? 0 : needed).allMatch(String::isBlank);
     }
 
     private static BadValue refusal() {

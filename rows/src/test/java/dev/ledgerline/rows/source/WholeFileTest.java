@@ -136,6 +136,8 @@ class WholeFileTest {
                 "a→b~1→\"Dear Sir,~→thanks\"",
                 "a→b~1→\"Big~~→7\"~2→5\" nut~3→\"Ann\"",
                 "a→b~1→\"Big~7\"→",
+                "a→b→~1→\"Big~→7\"",
+                "a→b→~1→\"Big→~→7\"→",
                 "a|b~1|\"Big~7\"|",
                 "a→c→b~1→2→\"Big~→→7\""
             })
@@ -181,6 +183,12 @@ class WholeFileTest {
         assertThat(read("a long", file("\"a\"~\"1\"~\"\"~ ~"), TextOptions.DEFAULTS))
                 .containsExactly("(1,)", "(NULL,)");
         assertThat(read("a string", file("a~x~   ~y"), TextOptions.DEFAULTS)).hasSize(3);
+    }
+
+    @Test
+    void aCellWithTwoLinesMayStandBeforeATrailingTab() throws IOException {
+        assertThat(read("a long; b string", file("a→b→~1→\"two~lines\"→"), TextOptions.DEFAULTS))
+                .containsExactly("(1, two\nlines)");
     }
 
     private List<String> namesIn(String text, Map<String, DataType> types) throws IOException {
