@@ -1,6 +1,6 @@
 # A Spark UPDATE or DELETE failed on an aggregate that is correlated by an inequality
 
-Fixed, but for tables with a `CHAR(n)` column. Breaks E2. Nothing was written.
+Fixed in sessions that start with the jar. Breaks E2. Nothing was written.
 
 **Found by** the author, in checking a reported lead.
 
@@ -9,11 +9,12 @@ relations", as did such an aggregate under `IN` or `EXISTS`. Iceberg 1.12 fails 
 
 **Cause.** Spark copies the target to decorrelate the subquery, and its own planning of a rewrite then refuses the copy.
 
-**Fix.** The optimizer rule `TargetCopies` makes the copy an ordinary scan of the same version. A catalog's rules run too late for that, so it comes
+**Fix.** The optimizer rule `TargetCopies` makes the copy an ordinary scan of the same version, with `CHAR(n)` columns padded as the rewritten rows are.
+A catalog's rules run too late for that, so it comes
 in a session extension, which Spark loads from the jar with no setting. It changes only plans with more scans of the target than Spark accepts.
 
 **Test.** `ReplaceTest.aDeleteTakesAnAggregateThatIsCorrelatedByAnInequality` and
-`ConditionsAsInSparkTest.anAggregateMayReferToTheOuterRowByAnInequality`. Its `soItMayInATableWithACharColumn` is an expected failure.
+`ConditionsAsInSparkTest.anAggregateMayReferToTheOuterRowByAnInequality` and `soItMayInATableWithACharColumn`.
 
 **Cost.** Every session that has the jar walks each plan once more in each round of its optimizer. A session that gets the jar later, by `ADD JAR`,
-lacks the rule and fails as before. So does a table with a `CHAR(n)` column, since the copy would not be padded as the rewritten rows are.
+lacks the rule and fails as before.

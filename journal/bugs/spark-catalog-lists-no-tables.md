@@ -1,16 +1,20 @@
 # Spark's `catalog.listTables` fails on a Ledgerline catalog
 
-Open. Nothing is written, and no answer is wrong.
+Fixed for `listTables("ledger")`. Open for `listTables()` after `USE ledger`. Nothing is written, and no answer is wrong.
 
 **Found by** an independent test of the connector, as a lead.
 
-**How it showed.** `spark.catalog.listTables("ledger")` fails with `PARSE_EMPTY_STATEMENT`, and so does `listTables()` after `USE ledger`.
-`SHOW TABLES IN ledger` works.
+**How it showed.** Both failed with `PARSE_EMPTY_STATEMENT`. `SHOW TABLES IN ledger` works.
 
 **Cause.** Spark 4.1 prints a namespace and parses it again, and cannot parse the empty one that these tables are in. `listTables()` fails alike at
 the root of an Iceberg catalog.
 
-**Test.** `ConnectorTest.theSessionsCatalogListsTheTables`, an expected failure.
+**Fix.** `TableListing`, a rule of the session extension, answers that listing with rows whose namespace Spark does not parse. `SHOW TABLES` is unchanged.
 
-**Tried and failed.** By reading only. The tables would need a namespace, such as `default`. That changes what `SHOW TABLES` prints, and gives each
-table two names, which Spark's cache takes for two tables.
+**Test.** `ConnectorTest.theSessionsCatalogListsTheTables`. Its `soItDoesWithoutANameAfterUse` is an expected failure.
+
+**Cost.** It rests on how Spark 4.1 reads those rows.
+
+**Tried and failed.** By reading only. Without a name, Spark parses the current namespace before it makes any plan, so only a parser in the place of
+every session's own could help. A namespace such as `default` would change what `SHOW TABLES` prints, and give each table two names, which Spark's
+cache takes for two tables.

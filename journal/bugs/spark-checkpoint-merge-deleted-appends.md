@@ -1,6 +1,6 @@
 # A Spark MERGE or DELETE from a checkpoint of its target deleted later appends
 
-Fixed for rows that can be traced, but open where absence is spelled as a count of 0. Breaks B3, E3.
+Fixed for rows that can be traced. Breaks B3, E3.
 
 **Found by** an independent test of the connector.
 
@@ -15,11 +15,10 @@ were appended since. So does one with only its own application's inserts in betw
 
 **Test.** In `OneVersionTest`: `anOlderSourceDeletesNoAppendedRow`, `aCachedSourceDeletesNoAppendedRow`,
 `keptKeysMatchRowsThatWereAppendedSince` and `aJobSeesItsOwnInsertsOrIsRefused`.
-`UnguardedRowsTest.aDeleteOfWhatACheckpointCountsAsZeroLosesNoAppend` is expected to fail.
 
 **Cost.** Such a statement gets `conflict` if others have appended and no one version fits: its own application has appended too, or its source
 is from two versions, or [it also inserts](spark-upsert-missed-appended-rows.md). Absence that is
-[spelled otherwise](spark-absence-by-an-outer-join.md) is not recognised.
+[spelled otherwise](spark-absence-by-an-outer-join.md) was recognised later.
 
 **Tried and failed.** By reasoning only. A `NOT IN` over collected rows is [not guarded](spark-stale-rows-that-pass-for-new.md) against appends. That
 would stop every list of keys to keep in an application that has once read the table.

@@ -1,6 +1,6 @@
 # Some stale Spark rows still pass for new ones
 
-Open. No fix is possible for five of its six cases. What is left of [rows that lose their origin](spark-rows-that-lose-their-origin.md)
+Open. The sixth case is fixed under Spark's default settings, and no fix is possible for the other seven. What is left of [rows that lose their origin](spark-rows-that-lose-their-origin.md)
 and of [appends from a checkpoint](spark-append-forgets-what-a-checkpoint-read.md). Near E4 and E3.
 
 **Found by** the authors of the guard, by reading.
@@ -18,27 +18,35 @@ same steps, and must succeed.
 | 4 | Checkpoints key 9 as absent, twice, and appends both | Checkpoints keys 8 and 9, and appends both |
 | 5 | Checkpoints key 9 as absent, and deletes rows. Another merges 9. Appends | Checkpoints key 8, as an upsert by delete and append does. A refusal would leave the table without the deleted rows or their successors |
 | 6 | Makes key 9, found absent by a broadcast, into a PySpark `.rdd`. Another merges 9. Appends | Also makes that RDD, but appends one that broadcast another table |
+| 7 | Collects keys. Another appends. Deletes or updates by `NOT IN` over them | Collects the same, and has an equal list of keys to keep from elsewhere |
+| 8 | Collects the table. Another deletes a row. A `MERGE` that only inserts brings it back | Collects the same, and merges a list of required keys from elsewhere |
 
-In 1 to 3 even the rows are the same. In 4 and 5 only a value differs. A table has no keys, and the test for absence may be inside a function
+In 1 to 3, 7 and 8 even the rows can be the same. In 4 and 5 only a value differs. A table has no keys, and the test for absence may be inside a function
 of the user's, so no reading of the files tells which value matters.
 
-In 6 the RDD's lineage and Spark's events do not say which broadcast it uses, so a catalog cannot tell. A session extension could, by adding a
-step of its own to the plan of every query that may become an RDD. That was not tried: it changes the plans of ordinary reads.
+**Fix of 6.** An RDD's lineage and Spark's events do not say which broadcast it uses. The session extension now sees each adaptive plan that is made
+outside an action, and `UnannouncedQueries` notes the RDD that its query becomes. No plan changes. An append of such rows is then checked as one
+from Scala's `.rdd` is. It stays unchecked without adaptive execution, whose plan is the only one that leads to its query, after `ADD JAR`, and if that
+RDD is checkpointed.
 
-Two more statements take collected rows at their word: a `DELETE` or `UPDATE` with `NOT IN` over them reaches rows that were appended since, and a
-`MERGE` that only inserts brings back a row that another has deleted. Their twins have a list from elsewhere, in an application that has once read the table.
+**Cost.** Such an append can get `conflict` from another application's merge or delete. The driver keeps up to 100 plans that were only explained or
+cached, and reads one more private field of Spark's.
 
 **The promises.** E4 keeps appends if the replacement's query reads the table. In 1 to 3 it reads files or a list, and E4 then has it replace all
 rows. E3 binds a statement that read its target. In 4 to 6 an earlier action did the reading, and the statement appends its result. One form
 is within E3's words: 4 or 5 with an RDD whose tasks scan the table during the append. E3 would allow a conflict there, but it also
 [stops the twins](spark-append-conflicts-with-own-delete.md), which 0.2.0 ran.
 
-**Delta Lake and Iceberg.** All six ran with PySpark 4.1.2 on tables of Delta Lake 4.4.1 and Iceberg 1.12.0, with default settings and the other
+**Delta Lake and Iceberg.** The first six ran with PySpark 4.1.2 on tables of Delta Lake 4.4.1 and Iceberg 1.12.0, with default settings and the other
 writer's statement in the same session. Neither refused any. Both removed the appended row in 1 to 3, and held key 9 twice in 4 to 6. Both also
 removed it in an overwrite from a `localCheckpoint()`, where Ledgerline keeps it.
 
-**Test.** The expected failures of `UnguardedRowsTest` and `ReadsOfTheTargetTest`. `TwinJobsTest` holds the six twins, which pass.
+**Test.** The expected failures of `UnguardedRowsTest` and `ReadsOfTheTargetTest`. `TwinJobsTest` holds the eight twins, which pass. For 6,
+`UntracedRowsTest.anAppendFromABroadcastBehindAnRddNeverLeavesAKeyTwice`.
 
 **Tried and failed.** Holding appends to suspected reads [stopped unrelated ones](spark-append-refused-on-suspicion.md). Counting an
 application's own commits [left a job without its rows](spark-append-conflicts-with-own-delete.md). By reasoning only: checking case 5 where the
 plan shows an anti join would stop its twin between the delete and the append.
+
+For 7 and 8, the check of untraced rows was extended to `NOT IN` and to a `MERGE` that only inserts. Both jobs were then refused, and so were both
+twins. In 7 that breaks E3, by which appends stop no statement. Neither was kept. For 6, a subclass of Spark's adaptive plan does not compile in Java.

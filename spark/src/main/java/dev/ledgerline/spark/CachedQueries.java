@@ -41,7 +41,7 @@ final class CachedQueries {
                 && rows.id() == rdd;
     }
 
-    private static Object field(Object owner, String name) {
+    static Object field(Object owner, String name) {
         try {
             return FieldUtils.readField(owner, name, true);
         } catch (IllegalAccessException e) {

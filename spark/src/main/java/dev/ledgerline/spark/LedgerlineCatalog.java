@@ -7,6 +7,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.TableClient;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Set;
 import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
@@ -51,9 +52,13 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     @Override
     public Identifier[] listTables(String[] namespace) throws NoSuchNamespaceException {
         requireNone(namespace);
-        return cluster.client().tables().stream()
+        return tableNames().stream()
                 .map(table -> Identifier.of(namespace, table))
                 .toArray(Identifier[]::new);
+    }
+
+    List<String> tableNames() {
+        return cluster.client().tables();
     }
 
     private static void requireNone(String[] namespace) throws NoSuchNamespaceException {

@@ -9,6 +9,9 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
         extensions.injectOptimizerRule(session -> new TargetCopies());
+        extensions.injectOptimizerRule(session -> new TableListing());
+        extensions.injectPostHocResolutionRule(EvolvedSources::new);
+        extensions.injectColumnar(session -> new UnannouncedQueries.Hook());
         return BoxedUnit.UNIT;
     }
 }

@@ -84,6 +84,10 @@ final class LedgerlineTable
         return purpose == Purpose.WRITE;
     }
 
+    void markTarget() {
+        purpose = Purpose.WRITE;
+    }
+
     void markWritten() {
         isWritten = true;
     }
@@ -191,7 +195,9 @@ final class LedgerlineTable
      * append, which shows only in that it scans its own target.
      */
     private Effect appending() {
-        Read read = RunningStatement.versionsRead(ref).orElse(null);
+        Read read = RunningStatement.versionsRead(ref)
+                .or(() -> RunningStatement.versionsPlanned(ref))
+                .orElse(null);
         if (read == null) {
             return Effect.append();
         }
@@ -205,7 +211,7 @@ final class LedgerlineTable
     @Override
     public RowLevelOperationBuilder newRowLevelOperationBuilder(RowLevelOperationInfo info) {
         // Spark loads a target as if to read it when it has added columns, or reaches it through a view.
-        purpose = Purpose.WRITE;
+        markTarget();
         Replanning.install();
         return () -> new Rewrite(this, info.command());
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.types.DataTypeUtils;
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
@@ -21,13 +22,17 @@ record PaddedRows(PartitionReaderFactory stored, ReadColumns columns) implements
     public PartitionReader<InternalRow> createReader(InputPartition slice) {
         Layout layout = columns.layout();
         List<Attribute> input = Stream.of(columns.all().fields())
-                .map(column -> layout.isPadded(column.name()) ? layout.schema().apply(column.name()) : column)
                 .<Attribute>map(DataTypeUtils::toAttribute)
                 .toList();
         UnsafeProjection pad = UnsafeProjection.create(
-                Trees.seq(
-                        input.stream().map(CharVarcharUtils::addPaddingForScan).toList()),
-                Trees.seq(input));
+                Trees.seq(input.stream().map(column -> padded(column, layout)).toList()), Trees.seq(input));
         return new MappedReader<>(stored.createReader(slice), pad::apply);
+    }
+
+    static Expression padded(Attribute column, Layout layout) {
+        return layout.isPadded(column.name())
+                ? CharVarcharUtils.addPaddingForScan(
+                        column.withMetadata(layout.schema().apply(column.name()).metadata()))
+                : column;
     }
 }

@@ -80,6 +80,7 @@ final class Provenance extends SparkListener {
 
     private final CachedQueries caches = new CachedQueries();
     private final Map<Integer, List<Source>> tablesByCache = new ConcurrentHashMap<>();
+    private final UnannouncedQueries unannounced = new UnannouncedQueries();
 
     /** An eager checkpoint's job is heard of before its query. */
     private final Map<String, List<RDDInfo>> lastJobByExecution = new HashMap<>();
@@ -100,12 +101,15 @@ final class Provenance extends SparkListener {
                 table.version(),
                 Source.Way.RDD,
                 SparkSession.active().sparkContext().newRddId());
-        // The code of a foreachBatch runs inside its batch's execution.
-        if (RunningStatement.find().map(IncrementalExecution.class::isInstance).orElse(true)) {
+        if (RunningStatement.isNoneOrABatch()) {
             for (Source.Way way : Source.Way.values()) {
                 memory.add(Look.unannounced(way, table.version(), files.where(), Set.of(columns.fieldNames())));
             }
         }
+    }
+
+    static UnannouncedQueries unannounced(QueryExecution query) {
+        return of(query.sparkSession().sparkContext()).unannounced;
     }
 
     static TableMemory memory(TableRef table) {
@@ -214,6 +218,7 @@ final class Provenance extends SparkListener {
             if (rdd instanceof ParallelCollectionRDD) {
                 sources.add(new Source.Untraced(Source.Way.DRIVER, frameMadeAt));
             } else if (rdd instanceof SQLExecutionRDD query && !isNoted(query.sqlRDD())) {
+                unannounced.behind(rdd.id()).forEach(table -> sources.add(new Source.Planned(table)));
                 sources.add(new Source.Untraced(Source.Way.RDD, rdd.id()));
             }
             for (var parent : Trees.list(rdd.dependencies())) {
@@ -237,6 +242,7 @@ final class Provenance extends SparkListener {
                 .sorted(Comparator.comparingInt(RDDInfo::id))
                 .toList();
         passDown(rdds);
+        unannounced.release();
         rdds.stream().filter(rdd -> rdd.storageLevel().isValid()).forEach(this::noteIfCache);
         Properties properties = Objects.requireNonNullElseGet(job.properties(), Properties::new);
         String execution = properties.getProperty(SQLExecution.EXECUTION_ID_KEY());
@@ -294,7 +300,9 @@ final class Provenance extends SparkListener {
             List<RDDInfo> lastJob = lastJobByExecution.remove(Long.toString(end.executionId()));
             if (end.executionFailure().isEmpty() && end.executionName().exists(MAKE_RDDS::contains)) {
                 // The plan has run, and gives the same RDD again.
-                note(end.qe().executedPlan().execute().id(), sourcesOf(end.qe().normalized()));
+                note(
+                        end.qe().executedPlan().execute().id(),
+                        sourcesToNote(end.qe().normalized()));
                 passDown(lastJob == null ? List.of() : lastJob);
             }
             if (end.executionFailure().isEmpty() && mayHandOverRows(end)) {
@@ -306,6 +314,22 @@ final class Provenance extends SparkListener {
                 }
             }
         }
+    }
+
+    /** Its plan will be out of sight when a statement takes its rows. */
+    private Set<Source> sourcesToNote(LogicalPlan query) {
+        Set<Source> sources = sourcesOf(query);
+        for (DataSourceV2Relation scan : Trees.nodes(query, DataSourceV2Relation.class)) {
+            if (scan.table() instanceof LedgerlineTable table
+                    && Read.among(table.ref(), sources.stream())
+                            .filter(read -> read.oldest() < read.newest())
+                            .isPresent()
+                    && new Absence(query, leaf -> Read.among(table.ref(), sourcesOf(leaf).stream()))
+                            .selectsRowsOfSource()) {
+                sources.add(new Source.Unmatched(table.ref()));
+            }
+        }
+        return sources;
     }
 
     private static boolean mayHandOverRows(SparkListenerSQLExecutionEnd end) {

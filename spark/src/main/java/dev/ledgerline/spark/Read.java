@@ -3,7 +3,9 @@ package dev.ledgerline.spark;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,14 @@ record Read(long oldest, long newest, @Nullable String where) {
 
     static Read of(FileSelection files) {
         return new Read(files.table().version(), files.table().version(), files.where());
+    }
+
+    /** The versions of one table among some sources. */
+    static Optional<Read> among(TableRef table, Stream<Source> sources) {
+        return sources.flatMap(
+                        source -> source instanceof TableRef read && read.isSameTable(table) ? Stream.of(read) : null)
+                .map(read -> new Read(read.version(), read.version(), null))
+                .reduce(Read::and);
     }
 
     Read and(Read other) {

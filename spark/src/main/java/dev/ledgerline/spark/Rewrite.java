@@ -97,10 +97,6 @@ final class Rewrite implements RowLevelOperation {
                 .anyMatch(column -> table.layout().isPadded(column.name()));
     }
 
-    boolean padsColumns() {
-        return Stream.of(table.layout().schema().fields()).anyMatch(Schemas::isPadded);
-    }
-
     /** Present once, if Spark must plan the statement again. */
     Optional<LogicalPlan> takeFixedPlan() {
         Optional<LogicalPlan> plan = Optional.ofNullable(fixedPlan.getAndSet(null));

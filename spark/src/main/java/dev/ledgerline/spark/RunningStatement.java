@@ -41,6 +41,11 @@ final class RunningStatement {
                 .reduce(Read::and);
     }
 
+    /** The code of a foreachBatch runs inside its batch's execution. */
+    static boolean isNoneOrABatch() {
+        return find().map(IncrementalExecution.class::isInstance).orElse(true);
+    }
+
     static boolean isDrop() {
         return find().filter(statement -> statement.analyzed() instanceof DropTable)
                 .isPresent();
@@ -73,7 +78,7 @@ final class RunningStatement {
     /** The same without a condition, which is known only once Spark has planned the statement. */
     static Optional<Read> versionsRead(TableRef table) {
         QueryExecution statement = find().orElseThrow();
-        return versionsOf(
+        return Read.among(
                 table,
                 Stream.concat(Stream.of(statement), feedingBatch(statement).stream())
                         .flatMap(query -> Provenance.of(query, table).stream()));
@@ -83,14 +88,21 @@ final class RunningStatement {
     static Optional<Read> versionsRead(TableRef table, LogicalPlan leaf) {
         Stream<Source> fed = feedingBatch(find().orElseThrow()).filter(batch -> Provenance.isRdd(leaf)).stream()
                 .flatMap(batch -> Provenance.of(batch, table).stream());
-        return versionsOf(table, Stream.concat(Provenance.ofPart(leaf).stream(), fed));
+        return Read.among(table, Stream.concat(Provenance.ofPart(leaf).stream(), fed));
     }
 
-    private static Optional<Read> versionsOf(TableRef table, Stream<Source> sources) {
-        return sources.flatMap(
-                        source -> source instanceof TableRef read && read.isSameTable(table) ? Stream.of(read) : null)
-                .map(read -> new Read(read.version(), read.version(), null))
-                .reduce(Read::and);
+    /** What only the plan behind one of its RDDs shows of {@code table}, as when that was broadcast. */
+    static Optional<Read> versionsPlanned(TableRef table) {
+        return Read.among(
+                table,
+                Provenance.of(find().orElseThrow(), table).stream()
+                        .flatMap(source -> source instanceof Source.Planned read ? Stream.of(read.table()) : null));
+    }
+
+    static boolean readsUnmatchedRows(TableRef table) {
+        return Provenance.of(find().orElseThrow(), table).stream()
+                .anyMatch(source ->
+                        source instanceof Source.Unmatched rows && rows.table().isSameTable(table));
     }
 
     /** The statement's rows of unknown origin. What a batch's RDD has read is known from its stream. */

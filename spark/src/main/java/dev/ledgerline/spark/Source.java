@@ -1,7 +1,7 @@
 package dev.ledgerline.spark;
 
 /** Where some of a query's rows come from. */
-sealed interface Source permits TableRef, Source.Untraced {
+sealed interface Source permits TableRef, Source.Untraced, Source.Planned, Source.Unmatched {
 
     /** How rows leave Spark's sight. */
     enum Way {
@@ -18,4 +18,10 @@ sealed interface Source permits TableRef, Source.Untraced {
      *     up, so it tells what was read before
      */
     record Untraced(Way way, long madeAt) implements Source {}
+
+    /** A table whose rows a checkpoint or an RDD may hold because an earlier read lacked them. */
+    record Unmatched(TableRef table) implements Source {}
+
+    /** A table in the plan of a query that became an RDD unannounced. Its rows count as untraced too. */
+    record Planned(TableRef table) implements Source {}
 }

@@ -1,10 +1,15 @@
 package dev.ledgerline.spark;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.optimizer.RewritePredicateSubquery;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.DomainJoin;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.connector.catalog.Table;
@@ -12,6 +17,7 @@ import org.apache.spark.sql.connector.write.RowLevelOperation;
 import org.apache.spark.sql.connector.write.RowLevelOperation.Command;
 import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import scala.Option;
 
 /**
  * An optimizer rule that saves an UPDATE or DELETE which Spark would fail to plan. It leaves all other plans alone.
@@ -29,10 +35,6 @@ final class TargetCopies extends Rule<LogicalPlan> {
 
     private static LogicalPlan separated(ReplaceData write) {
         if (!(write.operation() instanceof Rewrite rewrite) || rewrite.command() == Command.MERGE) {
-            return write;
-        }
-        // Only a rewrite's scan pads a CHAR column, so the copy's values might match none of its rows.
-        if (rewrite.padsColumns()) {
             return write;
         }
         // For IN and EXISTS, Spark would make the copy only after the last chance to change it.
@@ -54,8 +56,22 @@ final class TargetCopies extends Rule<LogicalPlan> {
         return scan.table() instanceof RowLevelOperationTable target && rewrite.equals(target.operation());
     }
 
+    /** A rewrite's scan pads its CHAR columns, and the copy's values must match its rows. */
     private static LogicalPlan ordinary(DataSourceV2Relation scan) {
-        return over(((RowLevelOperationTable) scan.table()).table(), scan);
+        LedgerlineTable table = (LedgerlineTable) ((RowLevelOperationTable) scan.table()).table();
+        DataSourceV2Relation stored = over(table, scan).newInstance();
+        List<NamedExpression> columns = new ArrayList<>();
+        for (int i = 0; i < scan.output().size(); i++) {
+            Attribute column = scan.output().apply(i);
+            columns.add(new Alias(
+                    PaddedRows.padded(stored.output().apply(i), table.layout()),
+                    column.name(),
+                    column.exprId(),
+                    column.qualifier(),
+                    Option.apply(column.metadata()),
+                    Trees.seq(List.of())));
+        }
+        return new Project(Trees.seq(columns), stored);
     }
 
     static DataSourceV2Relation over(Table table, DataSourceV2Relation scan) {

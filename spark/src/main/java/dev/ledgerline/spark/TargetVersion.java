@@ -25,20 +25,23 @@ final class TargetVersion {
         TableRef present = target.at(version);
         // Earlier rows, a checkpoint's or a cache's, meet the present table unless that would take away others'
         // appends.
-        if (read == null) {
+        if (read == null || read.oldest() >= version) {
             return version;
         }
-        Absence absence = new Absence(present);
-        boolean inSource = absence.selectsRowsOfSource();
-        if (!(inSource || absence.selectsRowsOfTarget(write))
+        Absence absence = new Absence(
+                RunningStatement.find().orElseThrow().normalized(),
+                leaf -> RunningStatement.versionsRead(present, leaf));
+        boolean inSource = absence.selectsRowsOfSource() || RunningStatement.readsUnmatchedRows(present);
+        if (!(inSource || absence.selectsRowsOfTarget(write, version))
                 || !hasAppends(read.oldest(), present, commit -> !memory.isOwn(commit.version()))) {
             return version;
         }
         // A scan in the source would not move along, and an insert would not see that its key has been appended.
+        // A job must see the rows that it has written itself, by whatever statement.
         if (inSource
                 || RunningStatement.insertsUnmatchedRows()
                 || hasAppends(read.oldest(), target.at(read.newest()), commit -> true)
-                || hasAppends(read.oldest(), present, commit -> memory.isOwn(commit.version()))) {
+                || hasCommits(read.oldest(), present, commit -> memory.isOwn(commit.version()) && commit.added() > 0)) {
             throw outOfDate(read, present);
         }
         return read.oldest();
@@ -66,9 +69,11 @@ final class TargetVersion {
 
     /** A commit's label tells nothing, since its writer chooses it. */
     private static boolean hasAppends(long since, TableRef until, Predicate<CommitInfo> count) {
-        return !Changes.since(since, until, count.and(commit -> commit.removed() == 0))
-                .stretches()
-                .isEmpty();
+        return hasCommits(since, until, count.and(commit -> commit.removed() == 0));
+    }
+
+    private static boolean hasCommits(long since, TableRef until, Predicate<CommitInfo> count) {
+        return !Changes.since(since, until, count).stretches().isEmpty();
     }
 
     /** The statement with {@code target} wherever it has the table that the same operation rewrites. */

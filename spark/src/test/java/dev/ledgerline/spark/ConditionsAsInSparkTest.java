@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ledgerline.api.Json;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,7 +77,6 @@ class ConditionsAsInSparkTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-aggregate-correlated-by-an-inequality")
     void soItMayInATableWithACharColumn() throws Exception {
         String definition = """
                 {"schema":[{"name":"code","type":"string","metadata":{"__CHAR_VARCHAR_TYPE_STRING":"char(4)"}}]}""";
@@ -91,5 +89,12 @@ class ConditionsAsInSparkTest extends OnSpark {
                 .doesNotThrowAnyException();
 
         assertThat(rows("SELECT rtrim(code) code FROM ledger.coded")).containsExactly("{\"code\":\"a\"}");
+
+        product.output("append", "coded", unpadded.toString());
+        sql(
+                "UPDATE ledger.coded t SET code = 'c' WHERE (SELECT count(*) FROM ledger.coded o WHERE o.code < t.code) = 2");
+
+        assertThat(rows("SELECT rtrim(code) c FROM ledger.coded"))
+                .containsExactly("{\"c\":\"a\"}", "{\"c\":\"a\"}", "{\"c\":\"c\"}");
     }
 }

@@ -299,12 +299,26 @@ class ConnectorTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-catalog-lists-no-tables")
     void theSessionsCatalogListsTheTables() throws Exception {
         sql("CREATE TABLE ledger.listed (id INT)");
 
         assertThatCode(() -> spark.catalog().listTables("ledger", "listed")).doesNotThrowAnyException();
 
         assertThat(spark.catalog().listTables("ledger", "listed").count()).isOne();
+        var listed = spark.catalog().listTables("ledger", "listed").first();
+        assertThat(List.of(listed.catalog(), listed.name(), listed.isTemporary()))
+                .isEqualTo(List.of("ledger", "listed", false));
+        assertThat(listed.namespace()).isEmpty();
+        assertThat(spark.sql("SHOW TABLES IN ledger LIKE 'listed'").first().mkString(","))
+                .isEqualTo(",listed,false");
+    }
+
+    @Test
+    @KnownBug("spark-catalog-lists-no-tables")
+    void soItDoesWithoutANameAfterUse() {
+        var session = spark.newSession();
+        session.sql("USE ledger");
+
+        assertThatCode(() -> session.catalog().listTables()).doesNotThrowAnyException();
     }
 }

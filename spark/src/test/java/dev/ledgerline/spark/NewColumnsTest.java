@@ -25,6 +25,7 @@ import org.apache.spark.sql.streaming.DataStreamWriter;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows whose columns are not quite the table's are stored whole, or refused. */
@@ -48,6 +49,33 @@ class NewColumnsTest extends OnSpark {
                         "{\"id\":1,\"note\":\"x\",\"box\":{\"w\":1}}",
                         "{\"id\":2,\"note\":\"x\",\"box\":{\"w\":2}}");
         assertThat(paths("evolved", "box.w = 3 AND id > 0")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aFrameOfTheTableItselfAddsAColumn(boolean onlyInserts, boolean isCached) {
+        String name = "own_" + onlyInserts + "_" + isCached;
+        sql("CREATE TABLE ledger." + name + " AS SELECT id FROM range(2)");
+        if (isCached) {
+            sql("CACHE TABLE ledger." + name);
+        }
+        var merge = spark.table("ledger." + name)
+                .selectExpr("id + 1 id", "'x' note")
+                .as("s")
+                .mergeInto("ledger." + name, expr("s.id = " + name + ".id"))
+                .whenNotMatched()
+                .insertAll();
+
+        (onlyInserts ? merge : merge.whenMatched().updateAll())
+                .withSchemaEvolution()
+                .merge();
+
+        sql("UNCACHE TABLE ledger." + name);
+        assertThat(rows("SELECT * FROM ledger." + name))
+                .containsExactly(
+                        "{\"id\":0}",
+                        onlyInserts ? "{\"id\":1}" : "{\"id\":1,\"note\":\"x\"}",
+                        "{\"id\":2,\"note\":\"x\"}");
     }
 
     @Test

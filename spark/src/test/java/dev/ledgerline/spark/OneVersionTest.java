@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import java.io.File;
@@ -254,7 +253,6 @@ class OneVersionTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-absence-by-an-outer-join")
     void anOuterJoinWithAnOlderSourceDeletesNoAppendedRow() throws Exception {
         String table = withCheckpoint("id <> 7");
         appendOutside(table, 4, "d");

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,35 @@ class TwinJobsTest extends OnSpark {
         unrelated.write().insertInto(table);
 
         assertThat(ids(table)).containsExactly(1, 3, 7, 7, 8, 9);
+    }
+
+    private static void programsList(Integer... ids) {
+        spark.createDataset(List.of(ids), Encoders.INT()).toDF("id").createOrReplaceTempView("listed");
+    }
+
+    @Test
+    void aListOfKeysToKeepReachesWhatWasAppendedAfterAReadOfTheTable() throws Exception {
+        String table = newTable();
+        assertThat(spark.table(table).filter("id <> 7").collectAsList()).hasSize(2);
+        programsList(1, 3);
+        appendOutside(table, 4, "d");
+
+        sql("DELETE FROM " + table + " WHERE id NOT IN (SELECT id FROM listed)");
+
+        assertThat(ids(table)).containsExactly(1, 3);
+    }
+
+    @Test
+    void aListOfRequiredKeysPutsBackOneThatAnotherHasDeleted() throws Exception {
+        String table = newTable();
+        assertThat(spark.table(table).collectAsList()).hasSize(4);
+        programsList(1, 3, 7);
+        product.output("delete", table.substring("ledger.".length()), "--where", "id = 3");
+
+        sql("MERGE INTO " + table
+                + " t USING listed s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id, part) VALUES (s.id, 'c')");
+
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7);
     }
 
     @Test

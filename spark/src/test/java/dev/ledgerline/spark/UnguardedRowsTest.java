@@ -78,13 +78,13 @@ class UnguardedRowsTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-checkpoint-merge-deleted-appends")
-    void aDeleteOfWhatACheckpointCountsAsZeroLosesNoAppend() throws Exception {
+    @KnownBug("spark-absence-by-an-outer-join")
+    void keysThatWerePickedBeforeTheirCheckpointLoseNoAppend() throws Exception {
         String table = newTable();
-        spark.table(table).filter("id <> 7").localCheckpoint().createOrReplaceTempView("kept");
+        absentKey(4, table).localCheckpoint().createOrReplaceTempView("gone");
 
         appendOutside(table, 4, "d");
-        runUnlessItConflicts("DELETE FROM " + table + " t WHERE (SELECT count(*) FROM kept k WHERE k.id = t.id) = 0");
+        runUnlessItConflicts("DELETE FROM " + table + " WHERE id IN (SELECT id FROM gone)");
 
         assertThat(ids(table)).contains(4);
     }
@@ -101,9 +101,15 @@ class UnguardedRowsTest extends OnSpark {
 
     @Test
     @KnownBug(BUG)
-    void anAppendFromABroadcastBehindAnRddNeverLeavesAKeyTwice() throws Exception {
+    void aBroadcastWithoutAdaptiveExecutionNeverLeavesAKeyTwice() throws Exception {
         String table = newTable();
-        Dataset<Row> loser = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(9, table));
+        spark.conf().set("spark.sql.adaptive.enabled", false);
+        Dataset<Row> loser;
+        try {
+            loser = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(9, table));
+        } finally {
+            spark.conf().unset("spark.sql.adaptive.enabled");
+        }
 
         mergeOutside(table, 9, "z");
 

@@ -5,6 +5,7 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.assertConflict;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.mergeOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
+import static dev.ledgerline.spark.UnguardedRowsTest.absentKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
@@ -153,6 +154,30 @@ class UntracedRowsTest extends OnSpark {
         unrelatedRdd().write().insertInto(table);
 
         assertThat(ids(table)).containsExactly(1, 3, 7, 7, 9);
+    }
+
+    @Test
+    void anAppendFromABroadcastBehindAnRddNeverLeavesAKeyTwice() throws Exception {
+        String table = newTable();
+        Dataset<Row> loser = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(9, table));
+
+        mergeOutside(table, 9, "z");
+
+        assertConflict(() -> loser.write().insertInto(table));
+    }
+
+    @Test
+    void suchAnAppendPassesOtherAppendsAndItsOwnDelete() throws Exception {
+        String table = newTable();
+        Dataset<Row> rows = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(9, table));
+        appendOutside(table, 4, "d");
+
+        rows.write().insertInto(table);
+        rows.write().insertInto(table);
+        sql("DELETE FROM " + table + " WHERE id = 9");
+        rows.write().insertInto(table);
+
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7, 9);
     }
 
     private static Dataset<Row> unrelatedRdd() {
