@@ -93,6 +93,11 @@ public final class Actions {
                 request.body("application/vnd.ledgerline.change", handle).lengthy());
     }
 
+    /** Runs {@code check} before each attempt. If it throws, the effect is that of a {@link #streamed} source that does. */
+    public Actions checkedBy(Runnable check) {
+        return new Actions(request -> attachTo(request).checkedBy(check));
+    }
+
     Request attachTo(Request request) {
         return attach.apply(request);
     }

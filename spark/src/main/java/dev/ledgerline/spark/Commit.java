@@ -7,6 +7,7 @@ import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.vacuum.WrittenFolder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
@@ -14,17 +15,30 @@ import java.util.stream.Stream;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.Function;
 import org.apache.spark.sql.SparkSession;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes one version of the runs that executors wrote. Runs on the driver. */
-record Commit(TableRef table, Effect effect, List<Handle> written) {
+/**
+ * Makes one version of the runs that executors wrote. Runs on the driver.
+ *
+ * @param folder the one in which the tasks began to write, or null if there were none
+ */
+record Commit(
+        TableRef table,
+        Effect effect,
+        List<Handle> written,
+        @Nullable WrittenFolder folder) {
     private static final Logger LOG = LoggerFactory.getLogger(Commit.class);
 
     /** Well within what a coordinator takes in one commit, and few enough for plans to stay quick until compaction. */
     private static final int MOST_RUNS = 256;
 
     private static final int FOLD_FAN_IN = 32;
+
+    Commit(TableRef table, Effect effect, List<Handle> written) {
+        this(table, effect, written, null);
+    }
 
     /** Returns false if there was nothing to commit. */
     boolean apply(CommitOptions options) {
@@ -55,19 +69,23 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
                 new TableStore(table).discard(written);
             }
         } else {
+            if (folder != null) {
+                folder.requireStillHolds(newFiles());
+            }
             new TableStore(table).withdraw(Handle.notes(written));
         }
         return true;
     }
 
     private CommitResult send(Change change, CommitOptions options) {
+        Actions actions = Actions.handle(change.toBytes());
         TableMemory memory = Provenance.memory(table);
         Lock turn = memory.turnToCommit(effect.passesOwn());
         turn.lock();
         try {
             CommitResult result = table.client()
                     .commitForResult(
-                            Actions.handle(change.toBytes()),
+                            folder == null ? actions : actions.checkedBy(() -> folder.requireHolds(newFiles())),
                             effect.after(memory, table).stateIn(options));
             // A stream runs beside the program, like another writer.
             if (options.app() == null) {
@@ -77,6 +95,10 @@ record Commit(TableRef table, Effect effect, List<Handle> written) {
         } finally {
             turn.unlock();
         }
+    }
+
+    private WrittenFolder.Paths newFiles() {
+        return new TableStore(table).addedBy(written);
     }
 
     /** Has executors fetch the replaced files once more, and write them down as runs of removes. */

@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.vacuum.WrittenFolder;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -107,6 +108,8 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
         /** Once a commit has been tried, only that commit knows whether its files may be deleted. */
         private volatile @Nullable Long triedEpoch;
 
+        private volatile @Nullable WrittenFolder folder;
+
         @Override
         public boolean useCommitCoordinator() {
             return false; // The files of an attempt whose handle does not reach the commit are never read.
@@ -114,6 +117,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
 
         @Override
         public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo tasks) {
+            folder = new TableStore(table.ref()).asItIs();
             return TaskWriters.of(table, info.options());
         }
 
@@ -126,6 +130,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
                 throw LedgerlineException.badRequest(
                         "Continuous processing cannot append each row exactly once. Use a trigger with micro-batches.");
             }
+            folder = new TableStore(table.ref()).asItIs();
             return StreamWriters.of(table, info);
         }
 
@@ -133,7 +138,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
         public void commit(WriterCommitMessage[] results) {
             Effect decided = effect.get();
             triedEpoch = 0L;
-            if (new Commit(table.ref(), decided, Handle.among(results)).apply(CommitOptions.NONE)) {
+            if (new Commit(table.ref(), decided, Handle.among(results), folder).apply(CommitOptions.NONE)) {
                 table.markWritten();
             }
         }
@@ -142,7 +147,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
         public void commit(long epoch, WriterCommitMessage[] results) {
             triedEpoch = epoch;
             // A streaming query keeps its id in its checkpoint, across restarts.
-            new Commit(table.ref(), Effect.append(), Handle.among(results))
+            new Commit(table.ref(), Effect.append(), Handle.among(results), folder)
                     .apply(CommitOptions.NONE.withEpoch("spark-" + info.queryId(), epoch));
         }
 

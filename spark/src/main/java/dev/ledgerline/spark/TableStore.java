@@ -17,6 +17,7 @@ import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.vacuum.WriteNotes;
+import dev.ledgerline.core.vacuum.WrittenFolder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,19 +110,31 @@ final class TableStore {
 
     /** Deletes the data files and notes of tasks that will never be committed. Coordinators clear their runs away. */
     void discard(List<Handle> tasks) {
-        Change change = Change.concat(tasks.stream().map(Handle::change).toList());
         List<String> paths = new ArrayList<>();
-        for (RunRef run : change.adds()) {
-            EntryCursor entries = runs.open(run).entries();
-            while (entries.advance()) {
-                paths.add(entries.path());
-                if (paths.size() == DELETE_BATCH) {
-                    delete(paths);
-                    paths.clear();
-                }
+        addedBy(tasks).forEach(path -> {
+            paths.add(path);
+            if (paths.size() == DELETE_BATCH) {
+                delete(paths);
+                paths.clear();
             }
-        }
+        });
         delete(paths);
         withdraw(Handle.notes(tasks));
+    }
+
+    /** To be called before tasks store their files. */
+    WrittenFolder asItIs() {
+        return new WrittenFolder(folder);
+    }
+
+    WrittenFolder.Paths addedBy(List<Handle> tasks) {
+        return action -> {
+            for (RunRef run :
+                    Change.concat(tasks.stream().map(Handle::change).toList()).adds()) {
+                for (EntryCursor entries = runs.open(run).entries(); entries.advance(); ) {
+                    action.accept(entries.path());
+                }
+            }
+        };
     }
 }

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One request, which may be sent any number of times. Built by one thread, and not changed once sent. */
@@ -100,6 +101,16 @@ public final class Request {
         body = streamed;
         bodyBytes = -1;
         return header("Content-Type", contentType).lengthy();
+    }
+
+    /** Runs {@code check} at the start of each attempt's body, which is cut off if that throws. */
+    public Request checkedBy(Runnable check) {
+        Body checked = Objects.requireNonNull(body);
+        body = out -> {
+            check.run();
+            checked.writeTo(out);
+        };
+        return this;
     }
 
     /** Marks work that may rightly take long, so that only a coordinator that stops answering is given up on. */

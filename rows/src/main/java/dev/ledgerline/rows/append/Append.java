@@ -22,6 +22,7 @@ import dev.ledgerline.rows.source.Source;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One append. Every row is checked and written locally before the table is created or anything is stored. */
@@ -178,7 +179,7 @@ public final class Append {
 
     private CommitResult commitOrDiscard(TableInfo info, NewFiles stored) {
         try {
-            return commit(info, stored.entries(), options.commit());
+            return commit(info, stored.entries(), stored::guard, options.commit());
         } catch (LedgerlineException e) {
             stored.discardIfRefused(e);
             throw e;
@@ -188,7 +189,8 @@ public final class Append {
     /** A removed file's rows may live on in others, and its name may by now hold new rows. Only the user knows. */
     private CommitResult commitOnce(TableInfo info, List<DataFile> entries) {
         try {
-            return commit(info, entries, options.commit().withRefuseRemoved(true));
+            return commit(
+                    info, entries, UnaryOperator.identity(), options.commit().withRefuseRemoved(true));
         } catch (LedgerlineException e) {
             if (e.code() != ErrorCode.CONFLICT) {
                 throw e;
@@ -201,13 +203,14 @@ public final class Append {
         }
     }
 
-    private CommitResult commit(TableInfo info, List<DataFile> entries, CommitOptions commit) {
+    private CommitResult commit(
+            TableInfo info, List<DataFile> entries, UnaryOperator<Actions> guard, CommitOptions commit) {
         if (entries.isEmpty() && commit.epoch() == null) {
             return CommitResult.at(info.version());
         }
         return table.withId(info.id())
                 .commitForResult(
-                        Actions.of(entries, List.of()),
+                        guard.apply(Actions.of(entries, List.of())),
                         commit.operation() == null ? commit.withOperation("append") : commit);
     }
 

@@ -2,11 +2,14 @@ package dev.ledgerline.rows.data;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.vacuum.WriteNotes;
+import dev.ledgerline.core.vacuum.WrittenFolder;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Data files between being stored and being committed. Until their fate is known, a note lets vacuum find them. */
 public final class NewFiles {
@@ -14,11 +17,13 @@ public final class NewFiles {
     private final List<DataFile> entries;
     private final WriteNotes notes;
     private final List<String> noteNames;
+    private final WrittenFolder writtenFolder;
 
     /** Notes the files, and stores them. */
     public NewFiles(TableFolder folder, String tableId, List<LocalFile> written) {
         this.folder = folder;
         entries = LocalFile.entries(written);
+        writtenFolder = new WrittenFolder(folder.store());
         notes = new WriteNotes(folder.store(), Platform.system());
         noteNames = notes.write(tableId, entries.stream().map(DataFile::path).toList());
         folder.publish(written);
@@ -28,9 +33,19 @@ public final class NewFiles {
         return entries;
     }
 
+    /** Actions that add these files, and are sent only while the table's folder has them. */
+    public Actions guard(Actions actions) {
+        return actions.checkedBy(() -> writtenFolder.requireHolds(this::forEachPath));
+    }
+
     /** To be called once the files are committed. */
     public void keep() {
+        writtenFolder.requireStillHolds(this::forEachPath);
         notes.withdraw(noteNames);
+    }
+
+    private void forEachPath(Consumer<String> action) {
+        entries.forEach(file -> action.accept(file.path()));
     }
 
     /** Deletes the files, which no version lists. */

@@ -112,10 +112,10 @@ public final class Optimize {
     private boolean tryCommit(List<DataFile> files, NewFiles packed) {
         try {
             version = table.commit(
-                    Actions.buffered(actions -> {
+                    packed.guard(Actions.buffered(actions -> {
                         packed.entries().forEach(file -> actions.add(file.withDataChange(false)));
                         files.forEach(file -> actions.remove(file.path(), false));
-                    }),
+                    })),
                     commit);
             return true;
         } catch (LedgerlineException e) {

@@ -1,0 +1,51 @@
+package dev.ledgerline.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.apache.commons.io.FileUtils;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.TableCatalog;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.DataWriter;
+import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import org.apache.spark.sql.connector.write.LogicalWriteInfoImpl;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.junit.jupiter.api.Test;
+
+class WriteAcrossABackupTest extends OnSpark {
+    @Test
+    void filesThatWentWithAReplacedFolderAreNotCommitted() throws Exception {
+        sql("CREATE TABLE ledger.replaced AS SELECT 1L id");
+        Path folder = Path.of(client.table("replaced").describe().location());
+        Path backup = FOLDER.resolve("replaced-backup");
+        FileUtils.copyDirectory(folder.toFile(), backup.toFile());
+        TableCatalog catalog =
+                (TableCatalog) spark.sessionState().catalogManager().catalog("ledger");
+        LedgerlineTable table = (LedgerlineTable) catalog.loadTable(Identifier.of(new String[0], "replaced"));
+        LogicalWriteInfo info = new LogicalWriteInfoImpl(
+                "query", StructType.fromDDL("id BIGINT"), CaseInsensitiveStringMap.empty(), null, null);
+        BatchWrite job = new LedgerlineWrite(table, info, Effect::append).toBatch();
+        WriterCommitMessage[] results = {oneRowOf(job)};
+
+        FileUtils.moveDirectory(folder.toFile(), FOLDER.resolve("replaced-old").toFile());
+        FileUtils.moveDirectory(backup.toFile(), folder.toFile());
+
+        assertThatThrownBy(() -> job.commit(results)).hasMessageContaining("was replaced");
+        assertThat(number("SELECT sum(id) FROM ledger.replaced")).isOne();
+    }
+
+    private static WriterCommitMessage oneRowOf(BatchWrite job) throws IOException {
+        try (DataWriter<InternalRow> task =
+                job.createBatchWriterFactory(() -> 1).createWriter(0, 0)) {
+            task.write(new GenericInternalRow(new Object[] {2L}));
+            return task.commit();
+        }
+    }
+}
