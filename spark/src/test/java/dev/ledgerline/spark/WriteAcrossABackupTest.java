@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
@@ -30,7 +31,11 @@ class WriteAcrossABackupTest extends OnSpark {
                 (TableCatalog) spark.sessionState().catalogManager().catalog("ledger");
         LedgerlineTable table = (LedgerlineTable) catalog.loadTable(Identifier.of(new String[0], "replaced"));
         LogicalWriteInfo info = new LogicalWriteInfoImpl(
-                "query", StructType.fromDDL("id BIGINT"), CaseInsensitiveStringMap.empty(), null, null);
+                "query",
+                StructType.fromDDL("id BIGINT"),
+                CaseInsensitiveStringMap.empty(),
+                Optional.empty(),
+                Optional.empty());
         BatchWrite job = new LedgerlineWrite(table, info, Effect::append).toBatch();
         WriterCommitMessage[] results = {oneRowOf(job)};
 
