@@ -162,8 +162,11 @@ class JudgeTest {
     @Test
     void limitsAreHeldToTheByte() {
         commit(1, adding(FIRST));
-        events.add(new Usage("a", Resource.MEMORY, 101, 100));
+        events.add(new Usage("a", Resource.MEMORY, 970, 1000));
         events.add(new Usage("a", Resource.LOCAL_DISK, 100, 100));
+        assertThat(broken()).isEmpty();
+
+        events.add(new Usage("b", Resource.MEMORY, 971, 1000));
 
         assertThat(broken()).containsExactly(Promise.MEMORY);
     }

@@ -26,7 +26,7 @@ public enum Promise {
     ROW_FILES("A Parquet file stays in the store while a retained version needs it"),
     TOKENS("A commit needs a token that allows it"),
     SOUND("No reply is malformed or reports damage or a defect, and verification finds nothing"),
-    MEMORY("Peak resident memory stays under --memory"),
+    MEMORY("Peak resident memory stays 3% under --memory"),
     SPILL_CAP("The local directory stays under --spill-cap"),
     NO_HANG("Every command ends, and no client waits for ten times the 3 s"),
     OUTAGE("A client that moves on from a silent coordinator is served within 3 s");

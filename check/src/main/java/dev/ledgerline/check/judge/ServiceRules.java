@@ -19,6 +19,7 @@ import java.util.TreeMap;
 record ServiceRules(Case run) {
     private static final long OUTAGE_LIMIT_MICROS = 3_000_000;
     private static final long HANG_MICROS = 10 * OUTAGE_LIMIT_MICROS;
+    private static final long MOST_MEMORY_PERCENT = 97;
     private static final Set<String> NEVER_DUE = Set.of("corrupt", "internal", "too_large", "");
     private static final Set<String> CLIENTS_FAULT = Set.of("bad_request", "unauthorized", "forbidden");
 
@@ -27,10 +28,11 @@ record ServiceRules(Case run) {
         run.history().all(Call.class).forEach(this::checkSoundness);
         run.history().all(Delivery.class).forEach(delivery -> checkSoundness(delivery.call()));
         for (Usage usage : run.history().all(Usage.class)) {
-            run.expect(
-                    usage.resource() == Resource.MEMORY ? Promise.MEMORY : Promise.SPILL_CAP,
-                    usage.peakBytes() <= usage.limitBytes(),
-                    usage);
+            if (usage.resource() == Resource.MEMORY) {
+                run.expect(Promise.MEMORY, usage.peakBytes() * 100 <= usage.limitBytes() * MOST_MEMORY_PERCENT, usage);
+            } else {
+                run.expect(Promise.SPILL_CAP, usage.peakBytes() <= usage.limitBytes(), usage);
+            }
         }
         checkOutages();
     }

@@ -22,7 +22,10 @@ final class Compression {
     private static final int SHORTEST_WORTH_TRYING = 1024;
     private static final int LEVEL = 1;
     private static final int STORED = 0;
-    private static final int MOST_CONTEXTS = 16;
+
+    /** Each keeps about 1 MiB outside the heap for good, so a small process has few, whatever its cores. */
+    private static final int MOST_CONTEXTS =
+            (int) Math.min(16, Math.max(3, Runtime.getRuntime().maxMemory() >> 25));
 
     private static final Semaphore PERMITS =
             new Semaphore(Math.min(MOST_CONTEXTS, Runtime.getRuntime().availableProcessors() + 1));
