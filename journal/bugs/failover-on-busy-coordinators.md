@@ -62,6 +62,9 @@ files that went early, which those steps would explain. One vacuum in it ended w
 A frozen sequencer of 100 tables on MinIO, each written once a second, was replaced in 2.7 s in two runs of two. Earlier runs on an overloaded machine had taken 5.5
 and 11.4 s. A thread dump showed the successor writing fences, of which each table needs eight.
 
+Two checks that shared ten cores, at a load average of 115, each had waits of over 30 s. In one, a commit's reply was lost as all coordinators were killed, and
+the feed answered for its version only after the 30 s of retention. So the record was incomplete, which the judge reports as a version that nobody saw.
+
 **Runs on a quiet machine** [The manual](../../docs/checking.md#results) has three, of which seed 91002 failed. There a coordinator had been
 isolated for 5 s. For about 20 s its watch and its feed then failed with "catching up with the log for 10 s", while the others were killed and
 made mute in turn. That was before the sixth fix.

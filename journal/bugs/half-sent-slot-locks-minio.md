@@ -30,6 +30,20 @@ lock. `StoreCheckTest.aServerThatHonoursTheConditionOnlyForSmallObjectsIsRefused
 cores). Under one slot in ten in the check is that large. An upload that is cut off stays until MinIO expires it. Only one node was tried.
 
 **Tried and failed** Skipping the slot is unsafe, since its sender may wake, finish it and acknowledge it. A conditional copy from
-a unique name is unsafe too: MinIO ignored the condition and overwrote. Sending every slot in parts would close the rest of the
-window. It was not done, since it triples the requests for every commit, and requests are what a
-[busy coordinator](failover-on-busy-coordinators.md) lacks the processor time for.
+a unique name is unsafe too: MinIO ignored the condition and overwrote.
+
+Sending every slot of over 400 bytes in parts was built and measured. It is one constant, `Store.ONE_WRITE_BYTES`. It works: the cut that had cost 30 s cost 1.9 s.
+But it makes [failover on busy coordinators](failover-on-busy-coordinators.md) worse, which takes no rare timing, so it was left out. Each pair below ran side by side on ten cores of an overloaded machine, once, at 256 MiB.
+
+| | One PUT | In parts |
+| --- | --- | --- |
+| A commit of 20 files, median, warm | 16 ms | 31 ms |
+| The coordinator's processor time for it, warm | 15 ms | 21 ms |
+| The same in its first 50 commits, as after a restart | 51 ms | 70 ms |
+| MinIO's processor time for it | 7 ms | 16 ms |
+| The check, seed 91002, 140 s: commit requests answered `ok` | 12,556 | 10,090 |
+| Waits over 3 s | 68 of 436 | 67 of 332 |
+| Longest wait | 33 s | 49 s |
+| Peak memory | 239 MiB | 244 MiB |
+
+Both checks were starved, so they say little about a quiet machine, where this was not tried. Nor was it shown that 400 bytes and their head fit in one packet.

@@ -18,3 +18,8 @@ quarter, but for one call of each table. After half a second, the classes of the
 places but the last, until their first calls time out. A table whose runs hang while its log answers has no share of its own.
 
 **Tried and failed.** Half a second for both, four times what is free, and hedges anywhere: the 12 tables filled the range before they counted as silent.
+
+Keeping the top quarter for each table's first call passed the test that is expected to fail, and 60 tables with 8 calls each. It was left out for two reasons.
+130 tables with one call each still took all 128 places, since a healthy table cannot be told from a hung one before its call has a place; a small coordinator has far fewer places.
+And by the limits' arithmetic, one table's eight fences would no longer leave together while a small coordinator's foreground is full, which slows an ordinary takeover.
+A cure has to take places back from calls that hang, which was not tried.
