@@ -343,7 +343,7 @@ class PyIcebergTest(unittest.TestCase):
             if values == [None, "x"]:
                 self.assertRaisesRegex(BadRequestError, "false count of nulls", filtered.to_arrow)
             else:
-                self.assertEqual(filtered.to_arrow().num_rows, values.count("x"))
+                self.assertEqual(filtered.to_arrow().num_rows, sum(value == "x" for value in values))
 
     def test_true_decimal_bounds_confirm_a_partition_whose_pages_are_not_read(self) -> None:
         table = Fixture({"part": "decimal(30,2)"}, ["part"])
