@@ -38,3 +38,4 @@ once a copy has waited for as long as the clock is fast, its date looks right.
 - A request without `Ledgerline-Sent-Ms` that waits whole is the same bytes as a new use of an expired key. No coordinator can tell them apart,
   so there is no fix short of refusing every plain HTTP caller, or of keeping keys for ever.
 - If a proxy answers `/health` itself and passes writes on, a client's first write is still dated by its own clock. Refusing to write there would stop ordinary use.
+  `DoubtTest.norWhereAProxyAnswersForHealthItself` is expected to fail.

@@ -1,6 +1,6 @@
 # False null counts from Polars made values null
 
-Fixed. Breaks W2, E11 and D8.
+Fixed, except in the catalog and the export for files without bounds. Breaks W2, E11 and D8.
 
 **Found by** the author, from a lead that a sound partition of nulls was refused, and at the same time by the independent test of other formats.
 
@@ -17,3 +17,4 @@ A partition column whose count is too high, or has bounds beside it, is compared
 
 **Cost.** A sound `Enum` column of only nulls has bounds too, so its file is copied to be read. Inside a struct its pages are not checked, and a filter on it is refused.
 The catalog and the export miss a false count if Polars was also told to write no bounds, and `verify --data` gives no notice of these files.
+`MisleadingFilesTest.soIsOneWithoutBounds` and `test_a_false_null_count_without_bounds_hides_no_rows` show that, and are expected to fail.

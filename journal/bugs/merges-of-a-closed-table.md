@@ -12,7 +12,7 @@ opened the table, or its turn came, at one table a minute.
 **Fix.** A table with an open merge is not closed, as long as such tables take at most half of the room for tables. And while workers ask in vain, `ClosedMerges` goes round the closed
 tables on a thread of its own, and opens those that have a merge for workers. An unchanged table costs one listing.
 
-**Test.** `MergeLeasesTest`: `aTableWithAnOpenMergeIsNotClosedForOthers` and `aMergeIsFoundThroughACoordinatorThatHadClosedItsTable`.
+**Test.** `MergeLeasesTest`: `aTableWithAnOpenMergeIsNotClosedForOthers`, `aMergeIsFoundThroughACoordinatorThatHadClosedItsTable` and `thatSearchRunsInTheBackground`.
 
 **Cost.** Other tables have less room while merges are open. A crowded coordinator with idle workers looks at up to ten closed tables a second, for about a tenth of the time at most.
 So a merge waits at least a second for each ten closed tables before it in the round, and longer on a distant store.

@@ -1,6 +1,6 @@
 # A backup that replaced a served table's folder got commits behind a hole
 
-Fixed, except for a restore in place that a commit overlaps, and for reads on S3. Not listed before. Breaks B3, B7 and O6.
+Fixed, except for a restore in place that a commit overlaps, and for reads and roots on S3. Not listed before. Breaks B3, B7 and O6.
 
 **Found by** the independent test of the operator's procedures, and three more ways by the independent test of the first fix.
 
@@ -40,5 +40,7 @@ compared the slot with itself.
 **What is left.** If a commit lands between the tool's listing and its deletes, its slot stays, and the sequencer goes on from that (an expected
 failure in `CopiedFolderTest`). Only a listing of the whole log for each commit would see that hole. A slot that is under way, or on S3 follows
 another within a second, is written behind the hole, though not acknowledged, and the restore must be repeated. Until its restart a coordinator
-serves the undone versions, on S3 even once another has gone on from the backup. A write that is held up while the folder is removed and copied
+serves the undone versions, on S3 even once another has gone on from the backup (`theVersionsThatARestoreInPlaceUndidAreNotServed`).
+On S3 a root that is held up after its check still lands in the backup, which is then loaded from it
+(`aBackupInABucketDoesNotGetTheRootOfTheTableThatItReplaced`). Both tests are expected to fail. A write that is held up while the folder is removed and copied
 anew under its own name, not renamed, can meet a half-made copy. So the coordinators must still be stopped, as the manual says.

@@ -18,3 +18,4 @@ in a session extension, which Spark loads from the jar with no setting. It chang
 
 **Cost.** Every session that has the jar walks each plan once more in each round of its optimizer. A session that gets the jar later, by `ADD JAR`,
 lacks the rule and fails as before.
+`LateJarTest` shows that in a session without the extension, and is expected to fail.

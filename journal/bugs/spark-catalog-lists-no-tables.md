@@ -18,3 +18,5 @@ the root of an Iceberg catalog.
 **Tried and failed.** By reading only. Without a name, Spark parses the current namespace before it makes any plan, so only a parser in the place of
 every session's own could help. A namespace such as `default` would change what `SHOW TABLES` prints, and give each table two names, which Spark's
 cache takes for two tables.
+
+For `ADD JAR`, `LateJarTest.theSessionsCatalogListsTheTables` is expected to fail.

@@ -17,3 +17,4 @@ a table that was dropped, removed, created again and loaded with the same file n
 
 **What is left.** A bucket without versioning gets the check but no aim, which would list every name between a batch's first and last, and which
 [MinIO ignores](cleanup-in-a-folder-that-is-being-removed.md). There the batches that are held up after their check can still reach reused file names.
+`VacuumOfAReplacedFolderTest.soItDoesInABucketWithoutVersioning` is expected to fail.

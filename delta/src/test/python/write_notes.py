@@ -4,4 +4,6 @@ import sys
 
 import polars as pl
 
-pl.DataFrame({"note": [None, "x"]}).write_parquet(sys.argv[1], data_page_size=1)
+bounds = not sys.argv[1].endswith("unbounded.parquet")
+statistics = {"null_count": True, "min": bounds, "max": bounds, "distinct_count": False}
+pl.DataFrame({"note": [None, "x"]}).write_parquet(sys.argv[1], data_page_size=1, statistics=statistics)

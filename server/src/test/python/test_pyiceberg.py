@@ -345,6 +345,20 @@ class PyIcebergTest(unittest.TestCase):
             else:
                 self.assertEqual(filtered.to_arrow().num_rows, sum(value == "x" for value in values))
 
+    @unittest.expectedFailure  # journal/bugs/false-null-counts-from-polars.md
+    def test_a_false_null_count_without_bounds_hides_no_rows(self) -> None:
+        table = Fixture({"note": "string"}, [])
+        counts = {"null_count": True, "min": False, "max": False, "distinct_count": False}
+        pl.DataFrame({"note": [None, "x"]}).write_parquet(
+            table.folder / "a.parquet", data_page_size=1, statistics=counts
+        )
+        table.commit(table.folder / "a.parquet", None, {})
+
+        try:
+            self.assertEqual(table.load().scan(row_filter="note = 'x'").to_arrow().num_rows, 1)
+        except BadRequestError as refusal:
+            self.assertIn("false count of nulls", str(refusal))
+
     def test_true_decimal_bounds_confirm_a_partition_whose_pages_are_not_read(self) -> None:
         table = Fixture({"part": "decimal(30,2)"}, ["part"])
         values = pa.array([Decimal("-1.50")], pa.decimal128(30, 2))

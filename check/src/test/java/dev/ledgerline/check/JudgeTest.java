@@ -169,6 +169,10 @@ class JudgeTest {
         events.add(new Usage("b", Resource.MEMORY, 971, 1000));
 
         assertThat(broken()).containsExactly(Promise.MEMORY);
+
+        events.add(new Usage("b", Resource.LOCAL_DISK, 101, 100));
+
+        assertThat(broken()).containsExactlyInAnyOrder(Promise.MEMORY, Promise.SPILL_CAP);
     }
 
     @Test

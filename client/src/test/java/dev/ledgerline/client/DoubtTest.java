@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Split;
@@ -95,10 +96,22 @@ class DoubtTest extends Fakes {
 
     @Test
     void aWriteIsNeverDatedAheadOfTheCoordinatorsClock() throws IOException {
+        assertNotDatedAhead(true);
+    }
+
+    @Test
+    @KnownBug("copy-older-than-its-key")
+    void norWhereAProxyAnswersForHealthItself() throws IOException {
+        assertNotDatedAhead(false);
+    }
+
+    private void assertNotDatedAhead(boolean healthTellsTheTime) throws IOException {
         long behindMillis = System.currentTimeMillis() - Duration.ofDays(3).toMillis();
         String reply = version(1).replaceFirst("\r\n", "\r\nLedgerline-Time-Ms: " + behindMillis + "\r\n");
         FakeCoordinator fake = answering(reply, reply);
-        fake.health = reply;
+        if (healthTellsTheTime) {
+            fake.health = reply;
+        }
 
         table(fake).commit(Actions.streamed(sink -> sink.remove("a")));
 

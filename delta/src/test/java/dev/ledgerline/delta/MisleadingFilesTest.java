@@ -245,10 +245,20 @@ class MisleadingFilesTest {
 
     @Test
     void aFileWhoseNullCountHidesValuesIsRefused() throws Exception {
+        assertFalseNullCountIsRefused("notes.parquet");
+    }
+
+    @Test
+    @KnownBug("false-null-counts-from-polars")
+    void soIsOneWithoutBounds() throws Exception {
+        assertFalseNullCountIsRefused("unbounded.parquet");
+    }
+
+    private void assertFalseNullCountIsRefused(String name) throws Exception {
         Field note = Field.of("note", DataType.Primitive.STRING);
         workspace.withLedger(ledger -> ledger.create(Workspace.TABLE, TableDefinition.of(List.of(note), List.of())));
-        Programs.withDeltaRs("write_notes.py", workspace.tableFolder().resolve("notes.parquet"));
-        add("notes.parquet", Map.of(), null);
+        Programs.withDeltaRs("write_notes.py", workspace.tableFolder().resolve(name));
+        add(name, Map.of(), null);
 
         assertThatThrownBy(workspace::export).hasMessageContaining("false count of nulls");
     }

@@ -93,9 +93,11 @@ class CopiedFolderTest {
                 .isInstanceOf(LedgerlineException.class);
     }
 
-    @Test
-    void norIsOneWhoseRootCameBeforeItsLog() {
+    @ParameterizedTest(name = "{0} s before")
+    @ValueSource(ints = {0, 60})
+    void norIsOneWhoseRootCameBeforeItsLog(int seconds) {
         copyOnlyARoot();
+        cluster.clock.advance(Duration.ofSeconds(seconds));
         copyUpTo(2);
         Node serving = cluster.start("a");
         // It may be refused already.
@@ -198,10 +200,10 @@ class CopiedFolderTest {
         cluster.assertDurable();
     }
 
-    @ParameterizedTest(name = "remote: {0}")
-    @ValueSource(booleans = {false, true})
-    void norDoesOneThatIsRestoredInPlace(boolean remote) {
-        Node serving = sequencerOfUndoneCommits(remote);
+    @ParameterizedTest(name = "remote: {0}, {1} commits undone")
+    @CsvSource({"false,1", "false,3", "true,1", "true,3"})
+    void norDoesOneThatIsRestoredInPlace(boolean remote, int undone) {
+        Node serving = sequencerOfUndoneCommits(remote, undone);
         restoreInPlace();
         cluster.clock.advance(Duration.ofSeconds(remote ? 1 : 0));
 
@@ -249,6 +251,43 @@ class CopiedFolderTest {
 
         assertThatThrownBy(() -> serving.send(Edit.add("x", 1), CommitOptions.NONE))
                 .isInstanceOf(LedgerlineException.class);
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    @KnownBug("replaced-folder-went-unnoticed")
+    void theVersionsThatARestoreInPlaceUndidAreNotServed(boolean remote) {
+        Node serving = sequencerOfUndoneCommits(remote);
+        restoreInPlace();
+        cluster.clock.advance(Duration.ofMinutes(1));
+        serving.ledger.watch();
+
+        try {
+            serving.assertCurrent();
+        } catch (LedgerlineException refusal) {
+            assertThat(refusal.code()).isIn(ErrorCode.BUSY, ErrorCode.CORRUPT);
+        }
+    }
+
+    @Test
+    @KnownBug("replaced-folder-went-unnoticed")
+    void aBackupInABucketDoesNotGetTheRootOfTheTableThatItReplaced() {
+        copyUpTo(slots.size());
+        Node serving = cluster.startRemote("a");
+        long backedUp = serving.version();
+        serving.send(Edit.add("bad", 1), CommitOptions.NONE);
+        serving.pauseAt(Kind.CREATE.of("checkpoints/"), () -> {
+            cluster.store.objects().delete(cluster.objects("log/"));
+            cluster.clock.advance(QUIET);
+            copyUpTo(slots.size());
+        });
+
+        // The checkpoint itself may fail.
+        Throwable unused = catchThrowable(() -> serving.table().checkpoint(false));
+
+        cluster.clock.advance(Duration.ofMinutes(1));
+        assertThatCode(() -> assertThat(cluster.start("b").version()).isEqualTo(backedUp))
+                .doesNotThrowAnyException();
     }
 
     @Test
@@ -303,9 +342,13 @@ class CopiedFolderTest {
     }
 
     private Node sequencerOfUndoneCommits(boolean remote) {
+        return sequencerOfUndoneCommits(remote, 3);
+    }
+
+    private Node sequencerOfUndoneCommits(boolean remote, int commits) {
         copyUpTo(slots.size());
         Node serving = remote ? cluster.startRemote("a") : cluster.start("a");
-        for (int i = 0; i < 3; i++) {
+        for (int i = 0; i < commits; i++) {
             serving.send(Edit.add("bad-" + i, 1), CommitOptions.NONE);
         }
         return serving;

@@ -218,6 +218,26 @@ class LateCopiesTest {
     }
 
     @Test
+    void ifItFailsBeforeTheirSlotsAreConfirmedTheirRepeatsAreAnswered() {
+        Runnable failAtOnce =
+                () -> sequencer.store.at(0, Kind.CREATED.of("log/"), () -> sequencer.store.failAlways(step -> true));
+        Merges merges = sequencer.table().merges();
+        failAtOnce.run();
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> merges.open(MERGE, "key"));
+        sequencer.store.heal();
+        String merge = merges.open(MERGE, "key").id();
+        assertThat(follower.table().merges().list()).extracting(MergeInfo::id).containsExactly(merge);
+
+        sequencer.table().drop();
+        failAtOnce.run();
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.ledger.create(NAME, Cluster.DEFINITION, "create"));
+        sequencer.store.heal();
+        String created = follower.table().id();
+        assertThat(sequencer.ledger.create(NAME, Cluster.DEFINITION, "create").id())
+                .isEqualTo(created);
+    }
+
+    @Test
     void anInterruptBetweenTwoSendsOfASlotLeavesTheOutcomeUnknown() {
         sequencer.store.failAt(Kind.CREATED.of("log/"));
         cluster.clock.onNextSleepOf(Duration.ofMillis(50), () -> {

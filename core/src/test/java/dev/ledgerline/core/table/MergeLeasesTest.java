@@ -8,8 +8,11 @@ import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Workers find an open merge, and keep their tasks. */
 class MergeLeasesTest {
@@ -69,5 +72,23 @@ class MergeLeasesTest {
         }
 
         assertThat(b.ledger.lease()).isPresent();
+    }
+
+    @Test
+    @Timeout(60)
+    void thatSearchRunsInTheBackground() throws InterruptedException {
+        crowd(a);
+        CountDownLatch searched = new CountDownLatch(1);
+        a.store.onEveryStep(step -> {
+            if (Thread.currentThread().getName().endsWith("closed-merges")) {
+                searched.countDown();
+            }
+        });
+
+        try (Maintenance unused = Maintenance.start(a.ledger)) {
+            do {
+                assertThat(a.ledger.lease()).isEmpty();
+            } while (!searched.await(50, TimeUnit.MILLISECONDS));
+        }
     }
 }

@@ -117,16 +117,18 @@ class WholeFileTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            a→c→b~1→2→"Dear Sir,~→thanks"
-            "a"→"b"~1→"Dear Sir,~→thanks"
-            a→b~1→"Dear Sir,~→thanks~Ann"
-            a→b~1→"Dear Sir,~→thanks"~2→"two~lines"
-            a→b~1→"Dear Sir,~→thanks"~2→"pipe 7""\"
-            a→b~2→"pipe 7""\"~1→"Dear Sir,~→thanks"
+            1 | a→c→b~1→2→"Dear Sir,~→thanks"
+            1 | "a"→"b"~1→"Dear Sir,~→thanks"
+            1 | a→b~1→"Dear Sir,~→thanks~Ann"
+            2 | a→b~1→"Dear Sir,~→thanks"~2→"two~lines"
+            2 | a→b~1→"Dear Sir,~→thanks"~2→"pipe 7""\"
+            2 | a→b~2→"pipe 7""\"~1→"Dear Sir,~→thanks"
             """)
-    void aQuotedCellBetweenTabsMayHaveIndentedLines(String text) throws IOException {
+    void aQuotedCellBetweenTabsMayHaveIndentedLines(int rows, String text) throws IOException {
         assertThat(read("a long; b string; c long", file(text), TextOptions.DEFAULTS))
-                .anyMatch(row -> row.contains("Dear Sir,\n\tthanks"));
+                .hasSize(rows)
+                .filteredOn(row -> row.contains("Dear Sir,\n\tthanks"))
+                .hasSize(1);
     }
 
     @ParameterizedTest
