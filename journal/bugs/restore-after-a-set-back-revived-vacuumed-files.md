@@ -14,7 +14,9 @@ Fixed. Breaks R5 and O6.
 
 **Tried and failed.** Refusing for every missing file stopped restores of tables whose entries name no files in their folder, which the script of operator/02 showed. Standing aside if the first live entry had no file either let vacuumed files through, since after a set-back that one can be gone too, and it refused such a table once it was empty. An independent test showed both.
 
-**Now** the guard stands aside if none of about 128 live entries, from all runs, has a file. For an empty table it does if the sequencer's term is still the one that replaced the version, since a set-back ends the term. An emptied table whose files lie elsewhere is still refused after a takeover, because its store equals that of one whose files vacuum took. Commit one of its entries first.
+**Now** the guard stands aside if none of about 128 live entries, from all runs, has a file. For an empty table it does if the sequencer's term is still the one that replaced the version, since a set-back ends the term. An emptied table whose files lie elsewhere is [still refused after a takeover](emptied-table-of-files-elsewhere.md).
+
+**The refusal named no file** if its first answer was lost, as that of the first write after a takeover is: the repeat got the lasting refusal, whose receipt keeps only the code. Such a repeat now looks for the cause again, and adds it while it holds.
 
 **Test.** `RestoreOfLostFilesTest`.
 

@@ -1,10 +1,12 @@
 package dev.ledgerline.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.table.Ledger;
@@ -68,6 +70,54 @@ class RestoreOfLostFilesTest {
             TableFixture.commit(table, Edit.remove("elsewhere"), true, CommitOptions.NONE);
 
             assertThat(table.restore(1, CommitOptions.NONE)).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void theRepeatOfARefusedRestoreNamesTheFileWhileItIsMissing() {
+        inVersionedBucket((store, before) -> {
+            TableFixture.commit(before, Edit.add("taken", 1), true, CommitOptions.NONE);
+            TableFixture.commit(before, Edit.remove("taken"), true, CommitOptions.NONE);
+            Table table = restart(store).table("t");
+            CommitOptions keyed = CommitOptions.NONE.withIdempotencyKey("first");
+
+            assertThatThrownBy(() -> table.restore(1, keyed)).hasMessageContaining("its file taken");
+            assertThatThrownBy(() -> restart(store).table("t").restore(1, keyed))
+                    .hasMessageContainingAll("its file taken", "another key");
+
+            store.create("t/taken", ByteBuffer.allocate(1));
+            assertThatThrownBy(() -> table.restore(1, keyed))
+                    .hasMessageContaining("another key")
+                    .hasMessageNotContaining("its file");
+            assertThat(table.restore(1, CommitOptions.NONE.withIdempotencyKey("second")))
+                    .isEqualTo(3);
+        });
+    }
+
+    @Test
+    @KnownBug("emptied-table-of-files-elsewhere")
+    void theRemovalOfEverythingCanBeUndoneAfterATakeover() {
+        inVersionedBucket((store, before) -> {
+            TableFixture.commit(before, Edit.add("elsewhere", 1), true, CommitOptions.NONE);
+            TableFixture.commit(before, Edit.remove("elsewhere"), true, CommitOptions.NONE);
+            Table table = restart(store).table("t");
+
+            assertThatCode(() -> table.restore(1, CommitOptions.NONE)).doesNotThrowAnyException();
+        });
+    }
+
+    @Test
+    void orElseOnceOneOfItsEntriesIsCommittedAgain() {
+        inVersionedBucket((store, before) -> {
+            TableFixture.commit(before, Edit.add("elsewhere", 1), true, CommitOptions.NONE);
+            TableFixture.commit(before, Edit.add("other", 1), true, CommitOptions.NONE);
+            TableFixture.commit(before, Edit.remove("elsewhere"), true, CommitOptions.NONE);
+            TableFixture.commit(before, Edit.remove("other"), true, CommitOptions.NONE);
+            Table table = restart(store).table("t");
+
+            TableFixture.commit(table, Edit.add("other", 1), true, CommitOptions.NONE);
+
+            assertThat(table.restore(2, CommitOptions.NONE)).isEqualTo(6);
         });
     }
 

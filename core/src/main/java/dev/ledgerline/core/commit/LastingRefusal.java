@@ -33,6 +33,8 @@ final class LastingRefusal {
 
     private volatile @Nullable LedgerlineException decided;
 
+    private volatile String reason = "Nothing was written.";
+
     LastingRefusal(Storage storage, CommitRequest request) {
         boolean keyed = request.options().idempotencyKey() != null;
         this.key = keyed ? keyOf(request) : "";
@@ -62,6 +64,16 @@ final class LastingRefusal {
     @Nullable
     Receipt findIn(TableState state) {
         return search == null ? null : search.findIn(state.layout());
+    }
+
+    boolean isExpiryIn(TableState state) {
+        Receipt earlier = findIn(state);
+        return earlier != null && earlier.digest() == ErrorCode.VERSION_EXPIRED.status();
+    }
+
+    /** The receipt keeps only the code, so a repeat is told why the request would be refused now. */
+    void explainBy(LedgerlineException present) {
+        reason = present.detail();
     }
 
     /** The entries of {@code decision}, or the one that records its refusal. */
@@ -97,7 +109,7 @@ final class LastingRefusal {
         }
     }
 
-    private static LedgerlineException repeated(Receipt earlier, TableState draft) {
+    private LedgerlineException repeated(Receipt earlier, TableState draft) {
         ErrorCode code = MAY_PASS.stream()
                 .filter(known -> known.status() == earlier.digest())
                 .findFirst()
@@ -106,7 +118,7 @@ final class LastingRefusal {
                 code,
                 "A request like this one was refused at version " + earlier.version()
                         + ", and their Idempotency-Key keeps that"
-                        + " outcome. Nothing was written. To try it anew, give it another key.",
+                        + " outcome. " + reason + " To try it anew, give it another key.",
                 null,
                 code == ErrorCode.CONFLICT ? draft.version() : null);
     }

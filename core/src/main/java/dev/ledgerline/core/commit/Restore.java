@@ -79,6 +79,7 @@ final class Restore implements Proposal {
     @Override
     public void prepare(TableState recent) {
         if (isDecided(recent)) {
+            explainRefusal(recent);
             return;
         }
         absence.noteIn(recent);
@@ -118,15 +119,35 @@ final class Restore implements Proposal {
         if (!isDecided(head)) {
             actions.advance(head);
             killed = actions.killedIn(head.files());
-            String lost = lostFiles.anyIn(actions.adds(), head);
-            if (lost != null) {
-                expired = new LedgerlineException(
+            expired = lossAmong(actions, head);
+        }
+        lastStep = Duration.ofNanos(platform.nanoTime() - startNanos);
+    }
+
+    private @Nullable LedgerlineException lossAmong(Undo actions, TableState head) {
+        String lost = lostFiles.anyIn(actions.adds(), head);
+        return lost == null
+                ? null
+                : new LedgerlineException(
                         ErrorCode.VERSION_EXPIRED,
                         "Version " + restored + " cannot be restored: its file " + lost + " is no longer in the"
                                 + " table's folder. Nothing was written. Restore another version, or put the file back.");
+    }
+
+    /** The first answer may have been lost, as it is after a takeover, and only that one named the cause. */
+    private void explainRefusal(TableState recent) {
+        if (expired != null || undo != null || !request.isFor(recent) || !refusal.isExpiryIn(recent)) {
+            return;
+        }
+        if (!hasExpired(recent)) {
+            try (Undo actions = new Undo(table, table.at(recent, restored))) {
+                actions.advance(recent);
+                expired = lossAmong(actions, recent);
             }
         }
-        lastStep = Duration.ofNanos(platform.nanoTime() - startNanos);
+        if (expired != null) {
+            refusal.explainBy(expired);
+        }
     }
 
     /** Whether the answer needs no actions: it is a repeat, or a refusal. */
