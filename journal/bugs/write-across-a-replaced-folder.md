@@ -1,6 +1,6 @@
 # A write that spanned a folder's replacement was confirmed without its files
 
-Fixed, in directories. Not listed before. Breaks B3.
+Fixed, in directories, for a backup that is renamed in. Open for one that is put back in place. Not listed before. Breaks B3.
 
 **Found by** the independent test of the operator's tools.
 
@@ -13,7 +13,14 @@ of whose files were absent. By reading, `optimize` and Spark did the same.
 attempt to commit, they look for their files, and fail with `conflict` if one is absent. They look once more after the commit, and then say
 `outcome_unknown`, with the remedy.
 
-**Test.** `WritesAcrossABackupTest` and Spark's `WriteAcrossABackupTest`.
+An independent test found two faults that this brought. A look that failed after the commit made a confirmed write report a plain failure, and a writer
+that may not enter `_ledgerline/` could no longer write. A failed look now stops nothing unless the folder has changed, and slot 0 need not be visible.
+
+**Tried and failed.** After `rsync --delete`, inode and date are the same, and the write is still confirmed. Looking for a sample of the files before every
+attempt caught that. But vacuum rightly takes the files of an overdue writer too, and those of a commit that landed and was packed while its reply was lost.
+Only the coordinator can tell, and the look kept the repeat from asking: a sure `conflict` or success became `outcome_unknown`. It was taken out again.
+
+**Test.** `WrittenFolderTest`, `WritesAcrossABackupTest` and Spark's `WriteAcrossABackupTest`. `norIfTheBackupIsPutBackInPlace` is expected to fail.
 
 **Cost.** Six `stat` calls for a write, not timed.
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.rows.append.AppendOptions;
 import java.io.IOException;
@@ -55,6 +56,23 @@ class WritesAcrossABackupTest {
     }
 
     @Test
+    @KnownBug("write-across-a-replaced-folder")
+    void norIfTheBackupIsPutBackInPlace() throws IOException {
+        backUp();
+        try (Proxy proxy = new Proxy(cluster, RETRY_FOR, call -> {
+            if (call.is("POST", ".*/commits") && isFirst.getAndSet(false)) {
+                deleteDataFilesThatTheBackupLacks();
+                return null;
+            }
+            return call.forward();
+        })) {
+            assertThatThrownBy(() -> append(proxy)).isInstanceOf(LedgerlineException.class);
+        }
+
+        assertThat(cluster.select("SELECT id FROM t")).containsExactly("(1,)");
+    }
+
+    @Test
     void norIsItConfirmedIfTheFolderWasReplacedDuringItsCommit() throws IOException {
         backUp();
         try (Proxy proxy = new Proxy(cluster, RETRY_FOR, call -> {
@@ -95,6 +113,17 @@ class WritesAcrossABackupTest {
         try (Stream<Path> all = Files.walk(folder)) {
             for (Path path : all.toList()) {
                 Files.copy(path, aside.resolve("backup").resolve(folder.relativize(path)));
+            }
+        }
+    }
+
+    private void deleteDataFilesThatTheBackupLacks() throws IOException {
+        try (Stream<Path> all = Files.walk(folder)) {
+            for (Path path :
+                    all.filter(file -> file.toString().endsWith(".parquet")).toList()) {
+                if (!Files.exists(aside.resolve("backup").resolve(folder.relativize(path)))) {
+                    Files.delete(path);
+                }
             }
         }
     }
