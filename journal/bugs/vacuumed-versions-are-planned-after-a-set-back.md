@@ -10,7 +10,7 @@ Open, but reported by `verify --data`. Breaks R5.
 
 **Fix, in part.** `verify --data`, the last step of a restore from a backup, walks the retained commits from the newest back and looks for each file that they removed (`OlderFiles`).
 It names the newest version that lacks one, and the retention that makes it expire. The status stays 0, or it would be 1 for a whole retention after a lost file's entry was rightly removed.
-It passes over the removals of an import, which include files that no version listed. Until the operator acts, such a version is still planned.
+It passes over the removals of an import, which include files that no version listed. A folder that is out of reach, such as the retired root of an import, is reported in the same way; at first that failed the command. Until the operator acts, such a version is still planned.
 
 **Considered, and not built.** Plans could look for one removed file and answer `version_expired` without it. But the store is then the same as after a mistyped or lost entry was removed,
 whose versions must stay readable, and one look misses a vacuum that was cut short. Looking for every planned file costs a request each in every read of an older version.

@@ -87,7 +87,7 @@ abstract class OlderFiles {
         };
     }
 
-    /** Tells of the newest retained version before {@code version} that lacks a file. */
+    /** Tells of the newest retained version before {@code version} that lacks a file, or whose files are out of reach. */
     final Optional<String> lossBefore(long version) {
         try {
             TableInfo info = describe(version);
@@ -113,9 +113,15 @@ abstract class OlderFiles {
     private Optional<String> lossAt(TableInfo info, CommitInfo commit) {
         List<String> batch = new ArrayList<>();
         List<String> missing = new ArrayList<>();
+        List<String> failures = new ArrayList<>();
         Runnable look = () -> {
-            if (missing.isEmpty()) {
-                missing.addAll(check.missingAmong(info, batch));
+            try {
+                if (missing.isEmpty() && failures.isEmpty()) {
+                    missing.addAll(check.missingAmong(info, batch));
+                }
+            } catch (LedgerlineException e) {
+                // An imported table's root may have been retired, which harms neither the log nor the newest version.
+                failures.add(e.detail());
             }
             batch.clear();
         };
@@ -127,6 +133,10 @@ abstract class OlderFiles {
         });
         look.run();
         // Describing it throws if it has expired, before or during the search.
+        if (!failures.isEmpty()) {
+            return Optional.of("Version %s is still offered, but its files could not be looked for. %s"
+                    .formatted(describe(commit.version() - 1).version(), failures.get(0)));
+        }
         return missing.stream()
                 .findFirst()
                 .map(path ->

@@ -10,6 +10,9 @@ import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.Product;
 import dev.ledgerline.command.Product.Result;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.store.Stores;
+import dev.ledgerline.core.table.Ledger;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -224,6 +227,24 @@ class CommandsTest {
 
         Files.createFile(Path.of(product.store(), plain, "light.parquet"));
         assertThat(product.output("verify", plain, "--data")).doesNotContain("missing");
+    }
+
+    @Test
+    void verifyIsNotFailedByARootThatOnlyOlderVersionsNeed() throws IOException {
+        String imported = table + "-imported";
+        try (LedgerlineClient client = LedgerlineClient.connect(url);
+                Resources resources = Resources.temporary(96L << 20, 1L << 30)) {
+            Ledger ledger = Ledger.embedded(Stores.open(product.store()), resources);
+            ledger.create(imported, client.table(table).describe().definition().withRoot("retired://lake"));
+            ledger.planner().close();
+        }
+        for (String actions : List.of(LIGHT, REMOVE_LIGHT)) {
+            assertThat(product.runWithInput(actions, "commit", imported).status())
+                    .isZero();
+        }
+
+        assertThat(product.output("verify", imported, "--data"))
+                .contains("Version 2 is sound", "Version 1 is still offered, but its files could not be looked for");
     }
 
     @Test

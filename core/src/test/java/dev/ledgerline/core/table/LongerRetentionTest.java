@@ -69,6 +69,24 @@ class LongerRetentionTest {
     }
 
     @Test
+    void theStepsThatVerifyNamesExpireSuchVersionsForGood() {
+        node.append(1);
+        String merge = node.table().merges().open(MergeRequest.of(null, 1)).id();
+        node.commit(Edit.remove("file-1"));
+        cluster.clock.advance(Duration.ofMinutes(10));
+        node.append(2);
+        Cluster.Node restored = cluster.start();
+
+        restored.table().merges().abandon(merge);
+        restored.table().alter(new TableChange(List.of(), Duration.ofMinutes(5)));
+        restored.table().alter(LONGER);
+
+        Cluster.Node reader = cluster.start();
+        assertRefused(ErrorCode.VERSION_EXPIRED, () -> reader.files(At.version(1)));
+        assertThat(reader.files(At.version(3))).containsOnlyKeys("file-3");
+    }
+
+    @Test
     void anOpenMergeKeepsItsVersionThoughThatIsPastTheOldRetention() {
         node.append(2);
         String merge = node.table().merges().open(MergeRequest.of(null, 1)).id();
