@@ -1,6 +1,6 @@
 # A row of only nulls does not come back from CSV
 
-Fixed. Breaks W10 with W3.
+Fixed, except for null texts that are appended to columns of other types. Breaks W10 with W3.
 
 **Found by** the author, by reading.
 
@@ -16,5 +16,7 @@ With fewer than two names that need no quotes, as with one column, the marks loo
 
 **Cost.** A CSV result whose columns are all text waits in the temporary folder until its first row of nulls, or its end. A reader that takes `""` for text in any column gets an empty string for that one null. Files with marks are parsed a second time.
 Another writer's file of texts whose last name alone is quoted without need gives a row of nulls for a row of bare commas.
+Null texts that are appended to columns of other types are skipped and counted: `QueryTest.aRowOfNullTextsReachesColumnsOfNumbers` is expected to fail.
 
 **Tried and failed.** Marking every header would change every result. An extra field breaks other readers, and `""` is an empty string to some. Failing the query would stop an ordinary `SELECT DISTINCT` of a column with a null.
+Believing the marked header for columns of every type stored a row of nulls for another writer's `,,`, which has the same bytes.

@@ -9,11 +9,12 @@ Once those were read, `query`'s null among texts that all look like numbers was 
 
 **Cause.** With fewer than two names that need no quotes, such a header is the one that `query` prints above a row of null texts, and bare numbers did not tell the writers apart.
 
-**Fix.** The bytes now differ: under such a header, `query` quotes one value of the first row if that row shows no text. `append` settles the doubt after the last row, whatever the table's types.
-It falls if any row is quoted as `query` would not, or if no row shows text by its value or by that mark. Otherwise the file is refused, with JSON Lines as the remedy. A repeat of a marked header raises no doubt.
+**Fix.** The bytes now differ: under such a header, `query` quotes one value of the first row if that row shows no text. `append` settles the doubt after the last row.
+It falls if any row is quoted as `query` would not, or if no row shows text by its value or by that mark. For a column of another type only the mark counts, since `1,250.5` and `2026/01/05` are values there. Otherwise the file is refused, with JSON Lines as the remedy. A repeat of a marked header raises no doubt.
 
-**Test.** In `QueryTest`: `norIsOneAmongTextsThatLookLikeOtherValues`, `norIsOneForColumnsOfNumbers`, `anotherWritersNumbersMayHaveBlankLinesForAnyColumn` and `soMayAWriterThatQuotesOnlyNamesAndTextsAndItsFilesMayBeJoined`.
+**Test.** In `QueryTest`: `norIsOneAmongTextsThatLookLikeOtherValues`, `norIsOneForColumnsOfNumbers`, `anotherWritersNumbersMayHaveBlankLinesForAnyColumn`, `anotherWritersEmptyRowsAreSkippedForColumnsOfOtherTypes` and `soMayAWriterThatQuotesOnlyNamesAndTextsAndItsFilesMayBeJoined`.
 
 **Cost.** A file of one column from a writer that quotes everything is refused if it has a blank line and only one row. One column of texts with a null still comes back only through JSON Lines.
+For a column of another type, `query`'s null among such other spellings is skipped and counted.
 
-**Tried and failed.** Telling the writers apart by the table's types lost nulls for some tables and refused clean files for others.
+**Tried and failed.** Ignoring the table's types refused clean files. Telling the writers apart by them alone lost nulls for some tables and refused clean files for others.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
@@ -280,10 +281,31 @@ class QueryTest {
         cluster.client.create("numbers", table("a long; b long"));
         String rows = "FROM (VALUES ('1', '2'), (NULL, NULL)) v(a, b)";
 
-        assertThat(cluster.append("numbers", print(rows, OutputFormat.CSV)).rows())
-                .isEqualTo(2);
         assertThatThrownBy(() -> cluster.append("numbers", print("SELECT a " + rows, OutputFormat.CSV)))
                 .hasMessageContaining("--format json");
+    }
+
+    @Test
+    @KnownBug("csv-row-of-nulls-is-skipped")
+    void aRowOfNullTextsReachesColumnsOfNumbers() {
+        cluster.client.create("pairs", table("a long; b long"));
+        String printed = print("FROM (VALUES ('1', '2'), (NULL, NULL)) v(a, b)", OutputFormat.CSV);
+
+        assertThat(cluster.append("pairs", printed).rows()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            kg double             | "kg"~"1,250.5"~~
+            kg double             | "kg"~.5~~
+            day date              | "day"~2026/01/05~~
+            port string; day date | port,"day"~Hull,2026-01-05~,~
+            """)
+    void anotherWritersEmptyRowsAreSkippedForColumnsOfOtherTypes(String columns, String lines) {
+        String name = "typed" + Integer.toHexString(lines.hashCode());
+        cluster.client.create(name, table(columns));
+
+        assertThat(cluster.append(name, lines.replace('~', '\n')).rows()).isEqualTo(1);
     }
 
     @ParameterizedTest

@@ -40,7 +40,7 @@ final class QueryMarks {
 
     /** Each of several files that were joined has its own. */
     void seeHeader(List<@Nullable String> row, long line) throws IOException {
-        isAboveNulls = raw.spells(line, row, spelling.header(true));
+        isAboveNulls = (mayBeAllText || !spelling.hasRoomForMarks()) && raw.spells(line, row, spelling.header(true));
         isFirstUnderHeader = true;
     }
 
@@ -49,7 +49,8 @@ final class QueryMarks {
             boolean isShownAsText = isFirstUnderHeader && raw.spells(line, row, spelling.firstLine(row));
             mayBeQuerys = isShownAsText || raw.spells(line, row, spelling.line(row)) || isSpelledApart(row, line);
             hasData = true;
-            hasText = hasText || isShownAsText || CsvSpelling.showsText(row);
+            // For a column of another type, what looks like text is one more spelling of a value. Only the mark counts.
+            hasText = hasText || (CsvSpelling.showsText(row) ? mayBeAllText : isShownAsText);
         }
         isFirstUnderHeader = false;
     }
@@ -57,7 +58,7 @@ final class QueryMarks {
     /** After the last row. Another writer shows by its quotes, or by rows with no sign of text at all. */
     @Nullable
     Doubt standingDoubt() {
-        return mayBeQuerys && (hasText || !hasData) ? doubt : null;
+        return mayBeQuerys && (hasText || (mayBeAllText && !hasData)) ? doubt : null;
     }
 
     /** Whether a row that looks empty is one of null texts. */

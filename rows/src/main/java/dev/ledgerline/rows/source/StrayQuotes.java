@@ -11,6 +11,9 @@ final class StrayQuotes {
     /** Tabs that start a line of a cell, as in a letter or a stack trace, follow no value of another row. */
     private static final Pattern INDENT = Pattern.compile("[\r\n]\t+");
 
+    /** A line of a Java stack trace, whose one tab is an indent. */
+    private static final Pattern FRAME = Pattern.compile("\tat [^\\s(]+\\([^\t()]*\\)[^\t]*");
+
     private final char separator;
     private final RawLines raw;
     private final int width;
@@ -60,7 +63,8 @@ final class StrayQuotes {
     /** Whether a line would be read or skipped if quotes meant nothing. */
     private boolean mayBeRow(String line, int needed) {
         List<String> fields = List.of(line.split(Pattern.quote(String.valueOf(separator)), -1));
-        return fields.stream().skip(fields.size() < needed ? 0 : needed).allMatch(String::isBlank);
+        return !FRAME.matcher(line).matches()
+                && fields.stream().skip(fields.size() < needed ? 0 : needed).allMatch(String::isBlank);
     }
 
     private static BadValue refusal() {

@@ -131,6 +131,13 @@ class WholeFileTest {
                 .hasSize(1);
     }
 
+    @Test
+    void aStackTraceBetweenTabsIsOneCell() throws IOException {
+        Path file = file("a→b~1→\"java.lang.Error~→at a.B.c(B.java:1)\"~2→ok");
+
+        assertThat(read("a long; b string", file, TextOptions.DEFAULTS)).hasSize(2);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
