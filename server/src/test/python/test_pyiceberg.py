@@ -345,7 +345,6 @@ class PyIcebergTest(unittest.TestCase):
             else:
                 self.assertEqual(filtered.to_arrow().num_rows, sum(value == "x" for value in values))
 
-    @unittest.expectedFailure  # journal/bugs/false-null-counts-from-polars.md
     def test_a_false_null_count_without_bounds_hides_no_rows(self) -> None:
         table = Fixture({"note": "string"}, [])
         counts = {"null_count": True, "min": False, "max": False, "distinct_count": False}
@@ -358,6 +357,35 @@ class PyIcebergTest(unittest.TestCase):
             self.assertEqual(table.load().scan(row_filter="note = 'x'").to_arrow().num_rows, 1)
         except BadRequestError as refusal:
             self.assertIn("false count of nulls", str(refusal))
+
+    def test_only_is_null_is_refused_for_a_categorical_row_group_of_nulls(self) -> None:
+        writers = (pq.write_table, lambda rows, file: pl.DataFrame(rows).write_parquet(file))
+        for write, found in itertools.product(writers, (0, 1)):
+            table = Fixture({"plain": "string", "port": "string"}, [])
+            port = pa.array([None, "x" if found else None], pa.string()).dictionary_encode()
+            write(pa.table({"plain": pa.nulls(2, pa.string()), "port": port}), table.folder / "a.parquet")
+            table.commit(table.folder / "a.parquet", None, {})
+
+            for served, count in (("plain IS NULL", 2), ("port IS NOT NULL", found), ("port = 'x'", found)):
+                self.assertEqual(table.load().scan(row_filter=served).to_arrow().num_rows, count)
+            for nulls in ("port IS NULL", "NOT (port IS NOT NULL)", "port IS NULL OR port = 'y'"):
+                scan = table.load().scan(row_filter=nulls)
+                if found:
+                    self.assertEqual(scan.to_arrow().num_rows, 1)
+                else:
+                    self.assertRaisesRegex(BadRequestError, "'port' as a categorical", scan.to_arrow)
+
+    def test_a_sound_enum_of_nulls_is_served_in_a_struct_and_in_any_compression(self) -> None:
+        struct = {"type": "struct", "fields": [{"name": "port", "type": "string"}, {"name": "n", "type": "long"}]}
+        rows = pl.select(c=pl.struct(port=pl.lit(None, pl.Enum(["x"])), n=pl.int_range(5)))
+        for compression in ("zstd", "brotli"):
+            table = Fixture({"c": struct}, [])
+            rows.write_parquet(table.folder / "a.parquet", compression=compression)
+            table.commit(table.folder / "a.parquet", None, {})
+
+            for served, count in (("c.n = 3", 1), ("c.n IS NULL", 0), ("c.port = 'x'", 0)):
+                self.assertEqual(table.load().scan(row_filter=served).to_arrow().num_rows, count)
+            self.assertRaisesRegex(BadRequestError, "categorical", table.load().scan("c.port IS NULL").to_arrow)
 
     def test_true_decimal_bounds_confirm_a_partition_whose_pages_are_not_read(self) -> None:
         table = Fixture({"part": "decimal(30,2)"}, ["part"])

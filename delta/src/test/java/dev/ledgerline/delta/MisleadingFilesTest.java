@@ -249,7 +249,6 @@ class MisleadingFilesTest {
     }
 
     @Test
-    @KnownBug("false-null-counts-from-polars")
     void soIsOneWithoutBounds() throws Exception {
         assertFalseNullCountIsRefused("unbounded.parquet");
     }

@@ -12,6 +12,8 @@ import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.Vector;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,11 @@ final class StatsParser {
     private final Slots slots;
     private final Token token = new Token();
     private final boolean fromDeltaLog;
+
+    /** Of a Delta log's statistics that are being read. */
+    private final List<LongVector> nullCounts = new ArrayList<>();
+
+    private boolean hasBounds;
 
     StatsParser(ActionSchema schema, Slots slots) {
         this.schema = schema;
@@ -49,6 +56,8 @@ final class StatsParser {
 
     private void parseObject(JsonParser json) throws IOException {
         Tokens.requireObject(json, "stats");
+        nullCounts.clear();
+        hasBounds = false;
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             if (json.nextToken() == JsonToken.VALUE_NULL) {
                 continue;
@@ -59,6 +68,20 @@ final class StatsParser {
                 case "maxValues" -> parseSection(json, Section.MAX);
                 case "nullCount" -> parseSection(json, Section.NULL_COUNT);
                 default -> json.skipChildren();
+            }
+        }
+        if (!hasBounds && !nullCounts.isEmpty()) {
+            dropCountsOfOnlyNulls();
+        }
+    }
+
+    /** Polars can count too many nulls, which a conversion to Delta copies. Only bounds would give that away. */
+    private void dropCountsOfOnlyNulls() {
+        int row = slots.row();
+        LongVector records = (LongVector) slots.vector(ActionSchema.NUM_RECORDS_SLOT);
+        for (LongVector nulls : nullCounts) {
+            if (records.isPresent(row) && nulls.get(row) > 0 && nulls.get(row) == records.get(row)) {
+                nulls.setMissing(row);
             }
         }
     }
@@ -130,6 +153,7 @@ final class StatsParser {
             if (section == Section.NULL_COUNT) {
                 parseNullCount(json, (LongVector) values);
             } else if (leaf.codec != null) {
+                hasBounds = true;
                 parseBound(json, leaf, leaf.codec, section == Section.MIN ? Rounding.DOWN : Rounding.UP, values);
             }
         } catch (IllegalArgumentException e) {
@@ -147,6 +171,9 @@ final class StatsParser {
             throw new IllegalArgumentException("Write a whole number of zero or more.");
         }
         counts.set(slots.row(), count);
+        if (fromDeltaLog) {
+            nullCounts.add(counts);
+        }
     }
 
     private void parseBound(JsonParser json, Column leaf, ValueCodec codec, Rounding rounding, Vector values)

@@ -61,9 +61,11 @@ final class ConstantChunk {
             return true;
         }
         rows += page.count();
+        int width = Integer.SIZE - Integer.numberOfLeadingZeros(chunk.definedLevel());
         boolean nullsAgree = chunk.levels() == 0
                 ? isPresent
-                : allOfRuns(page.definitions(), 1, page.count(), level -> (level > 0) == isPresent);
+                : allOfRuns(
+                        page.definitions(), width, page.count(), level -> (level == chunk.definedLevel()) == isPresent);
         if (!nullsAgree || !isPresent || page.count() == 0) {
             return nullsAgree;
         }

@@ -5,16 +5,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TField;
@@ -30,6 +34,7 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 final class FooterParser {
     private static final int LONGEST_BOUND_BYTES = 1 << 20;
     private static final int LONGEST_KEPT_TEXT = 256;
+    private static final int LONGEST_ARROW_SCHEMA_BYTES = 1 << 20;
     private static final int LONGEST_LIST = 1 << 20;
     private static final int DEEPEST = 200;
 
@@ -53,14 +58,22 @@ final class FooterParser {
     /** The leaves of the wanted columns, by their place in a row group. */
     private final Map<Integer, Leaf> wanted = new HashMap<>();
 
-    /** The column of each leaf outside lists and maps, by its place. Readers skip row groups by no other. */
-    private final Map<Integer, String> filterable = new HashMap<>();
+    /** The path of each leaf outside lists and maps, by its place. Readers skip row groups by no other. */
+    private final Map<Integer, List<String>> filterable = new HashMap<>();
+
+    /** The places of those with a chunk that is said to hold only nulls. */
+    private final BitSet ofNulls = new BitSet();
+
+    /** The places of the leaves of texts and bytes. Arrow reads no others as dictionaries. */
+    private final BitSet ofBytes = new BitSet();
 
     private final Set<String> boundedNulls = new HashSet<>();
-    private String column = "";
+    private final List<String> path = new ArrayList<>();
+    private List<List<String>> nullDictionaries = List.of();
+    private boolean hasBounds;
     private int leaves;
 
-    private record Leaf(StoredScalar scalar, int levels) {}
+    private record Leaf(StoredScalar scalar, int levels, int definedLevel) {}
 
     private FooterParser(
             String name, InputStream in, int schemaBytes, Set<String> columns, Consumer<StoredChunk> chunks)
@@ -97,7 +110,7 @@ final class FooterParser {
             switch (field.id) {
                 case 2 -> {
                     thrift.readListBegin();
-                    node(0, false, 0);
+                    node(0, false, 0, 0);
                 }
                 case 3 -> records = thrift.readI64();
                 case 4 -> {
@@ -117,11 +130,19 @@ final class FooterParser {
         if (schema.isEmpty() || records < 0) {
             throw new TException("The footer lacks its schema or its number of rows.");
         }
+        Set<String> doubted = !hasBounds && Origin.miscountsNulls(createdBy)
+                ? ofNulls.stream().mapToObj(this::columnAt).collect(Collectors.toSet())
+                : boundedNulls;
         // Engines know for themselves when the deprecated bounds can be used.
-        return new StoredFooter(schema, records, Origin.of(createdBy, metadata, false), boundedNulls);
+        return new StoredFooter(schema, records, Origin.of(createdBy, metadata, false), doubted, nullDictionaries);
     }
 
-    private void node(int depth, boolean inWantedColumn, int levelsAbove) throws IOException, TException {
+    private String columnAt(int place) {
+        return Objects.requireNonNull(filterable.get(place)).get(0);
+    }
+
+    private void node(int depth, boolean inWantedColumn, int levelsAbove, int definedAbove)
+            throws IOException, TException {
         if (depth > DEEPEST) {
             throw new TException("The schema is nested too deeply.");
         }
@@ -134,19 +155,22 @@ final class FooterParser {
         schema.add(element);
         boolean isWanted = inWantedColumn || (depth == 1 && columns.contains(element.getName()));
         int levels = depth == 0 ? 0 : Math.max(levelsAbove, levelsOf(element));
-        column = depth == 1 ? element.getName() : column;
+        int defined = depth == 0 ? 0 : definedAbove + Math.min(1, levelsOf(element));
+        path.add(element.getName());
         if (element.isSetType() && element.getNum_children() == 0) {
             if (levels == 1) {
-                filterable.put(leaves, column);
+                filterable.put(leaves, List.copyOf(path.subList(1, path.size())));
+                ofBytes.set(leaves, element.getType() == Type.BYTE_ARRAY);
             }
             if (isWanted) {
-                wanted.put(leaves, new Leaf(StoredScalar.of(element), levels));
+                wanted.put(leaves, new Leaf(StoredScalar.of(element), levels, defined));
             }
             leaves++;
         }
         for (int left = element.getNum_children(); left > 0; left--) {
-            node(depth + 1, isWanted, levels);
+            node(depth + 1, isWanted, levels, defined);
         }
+        path.remove(depth);
     }
 
     private static int levelsOf(SchemaElement element) {
@@ -187,10 +211,14 @@ final class FooterParser {
                 readCounts(chunk);
             } else {
                 chunk.read(thrift);
-                chunks.accept(new StoredChunk(leaf.scalar, leaf.levels, chunk));
+                chunks.accept(new StoredChunk(leaf.scalar, leaf.levels, leaf.definedLevel, chunk));
             }
-            if (filterable.containsKey(place) && StoredChunk.hasBoundedNulls(chunk)) {
-                boundedNulls.add(filterable.get(place));
+            hasBounds |= StoredChunk.hasBounds(chunk);
+            if (filterable.containsKey(place) && StoredChunk.countsOnlyNulls(chunk)) {
+                ofNulls.set(place);
+                if (StoredChunk.hasBounds(chunk)) {
+                    boundedNulls.add(columnAt(place));
+                }
             }
         }
         thrift.readStructEnd();
@@ -217,7 +245,13 @@ final class FooterParser {
         for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
             switch (field.id) {
                 case 1 -> key = startOfText();
-                case 2 -> value = startOfText();
+                case 2 -> {
+                    if (key.equals(ArrowSchema.KEY) && ofNulls.intersects(ofBytes)) {
+                        findNullDictionaries();
+                    } else {
+                        value = startOfText();
+                    }
+                }
                 default -> TProtocolUtil.skip(thrift, field.type);
             }
         }
@@ -227,12 +261,25 @@ final class FooterParser {
         }
     }
 
-    /** A text may hold a writer's whole schema. Its length is stored like an integer, but without the zigzag. */
+    /** Under a schema that is too long to hold, any of them may be one. */
+    private void findNullDictionaries() throws IOException, TException {
+        List<List<String>> paths =
+                ofNulls.stream().filter(ofBytes::get).mapToObj(filterable::get).toList();
+        byte[] arrow = startOfBytes(LONGEST_ARROW_SCHEMA_BYTES);
+        nullDictionaries =
+                arrow.length < LONGEST_ARROW_SCHEMA_BYTES ? ArrowSchema.dictionariesAmong(paths, arrow) : paths;
+    }
+
     private String startOfText() throws IOException, TException {
+        return new String(startOfBytes(LONGEST_KEPT_TEXT), StandardCharsets.UTF_8);
+    }
+
+    /** A text may hold a writer's whole schema. Its length is stored like an integer, but without the zigzag. */
+    private byte[] startOfBytes(int longest) throws IOException, TException {
         int zigzagged = thrift.readI32();
         int bytes = (zigzagged << 1) ^ (zigzagged >> 31);
-        byte[] start = in.readNBytes(Math.min(bytes, LONGEST_KEPT_TEXT));
+        byte[] start = in.readNBytes(Math.min(bytes, longest));
         in.skipNBytes((long) bytes - start.length);
-        return new String(start, StandardCharsets.UTF_8);
+        return start;
     }
 }

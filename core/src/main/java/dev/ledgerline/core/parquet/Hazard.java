@@ -1,5 +1,6 @@
 package dev.ledgerline.core.parquet;
 
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -7,8 +8,13 @@ import java.util.Set;
  *
  * @param column its position in the table
  * @param problem the rest of a sentence that starts with the file's name
+ * @param leaf the path of the one leaf that is harmed, or empty for the whole column
  */
-public record Hazard(int column, boolean isPartition, Cause cause, String problem) {
+public record Hazard(int column, boolean isPartition, Cause cause, String problem, List<String> leaf) {
+    public Hazard(int column, boolean isPartition, Cause cause, String problem) {
+        this(column, isPartition, cause, problem, List.of());
+    }
+
     /** The engines that open a table's files without any of Ledgerline's code. */
     public enum Engine {
         ICEBERG_FOR_JAVA("Iceberg for Java"),
@@ -37,6 +43,8 @@ public record Hazard(int column, boolean isPartition, Cause cause, String proble
         BOUNDS(Engine.values()),
         /** Readers skip a row group that is falsely said to hold only nulls. It too harms only a filter. */
         NULL_COUNT(Engine.values()),
+        /** Arrow skips a dictionary's row group of only nulls. It harms only a filter that asks for that leaf's nulls. */
+        NULL_DICTIONARY(Engine.PYICEBERG),
         /** The file's statistics may rule it out. */
         CALENDAR(Engine.values()),
         /** Arrow decodes INT96 to nanoseconds, which overflow. The file's statistics may rule it out. */

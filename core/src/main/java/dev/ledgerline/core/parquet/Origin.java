@@ -61,6 +61,11 @@ public record Origin(
                 metadata.get(SPARK + "timeZone"));
     }
 
+    /** Whether the writer may count each null of a dictionary column once for every page. */
+    public static boolean miscountsNulls(String createdBy) {
+        return createdBy.startsWith("Polars");
+    }
+
     private static int release(Matcher version) {
         return release(Integer.parseInt(version.group(2)), Integer.parseInt(version.group(3)));
     }

@@ -57,11 +57,7 @@ public record Pages(MemoryBudget memory, Use use, Store store, String name, Sema
     @SuppressWarnings("try")
     boolean allMatch(StoredChunk chunk, Set<Encoding> skipped, Predicate<Page> test) throws IOException {
         ColumnMetaData column = chunk.metadata();
-        long start = column.getDictionary_page_offset() > 0
-                ? Math.min(column.getDictionary_page_offset(), column.getData_page_offset())
-                : column.getData_page_offset();
-        try (InputStream in =
-                new FooterStream(store, name, start, Math.toIntExact(column.getTotal_compressed_size()))) {
+        try (InputStream in = open(column)) {
             while (column.getNum_values() > 0 && in.available() > 0) {
                 PageHeader header = Util.readPageHeader(in);
                 if (skipped.contains(encodingOf(header))) {
@@ -86,6 +82,29 @@ public record Pages(MemoryBudget memory, Use use, Store store, String name, Sema
             }
             return true;
         }
+    }
+
+    /** Whether the chunk has several pages of indices into a dictionary. It reads only headers, which are not compressed. */
+    boolean hasSeveralOfDictionary(StoredChunk chunk) throws IOException {
+        int found = 0;
+        try (InputStream in = open(chunk.metadata())) {
+            while (found < 2 && in.available() > 0) {
+                PageHeader header = Util.readPageHeader(in);
+                if (header.compressed_page_size < 0) {
+                    throw new EOFException("A page has no length.");
+                }
+                found += OF_DICTIONARY.contains(encodingOf(header)) ? 1 : 0;
+                in.skipNBytes(header.compressed_page_size);
+            }
+        }
+        return found > 1;
+    }
+
+    private InputStream open(ColumnMetaData column) {
+        long start = column.getDictionary_page_offset() > 0
+                ? Math.min(column.getDictionary_page_offset(), column.getData_page_offset())
+                : column.getData_page_offset();
+        return new FooterStream(store, name, start, Math.toIntExact(column.getTotal_compressed_size()));
     }
 
     private static Encoding encodingOf(PageHeader header) {

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * What a footer says of one leaf in one row group.
  *
  * @param levels how many of the two kinds, of repetition and of definition, its pages have
+ * @param definedLevel the definition level of a value that is not null
  */
-public record StoredChunk(StoredScalar leaf, int levels, ColumnMetaData metadata) {
+public record StoredChunk(StoredScalar leaf, int levels, int definedLevel, ColumnMetaData metadata) {
     /** No writer cuts a bound shorter. */
     private static final int SHORTEST_CUT_BYTES = 16;
 
@@ -36,12 +37,18 @@ public record StoredChunk(StoredScalar leaf, int levels, ColumnMetaData metadata
     }
 
     /** Whether a chunk is said to hold only nulls, and yet has bounds. Polars counts each null once for every page. */
-    static boolean hasBoundedNulls(ColumnMetaData chunk) {
+    private static boolean hasBoundedNulls(ColumnMetaData chunk) {
+        return countsOnlyNulls(chunk) && hasBounds(chunk);
+    }
+
+    static boolean countsOnlyNulls(ColumnMetaData chunk) {
         Statistics statistics = chunk.getStatistics();
-        return statistics != null
-                && chunk.getNum_values() > 0
-                && statistics.getNull_count() == chunk.getNum_values()
-                && (statistics.isSetMin_value() || statistics.isSetMax_value());
+        return statistics != null && chunk.getNum_values() > 0 && statistics.getNull_count() == chunk.getNum_values();
+    }
+
+    static boolean hasBounds(ColumnMetaData chunk) {
+        Statistics statistics = chunk.getStatistics();
+        return statistics != null && (statistics.isSetMin_value() || statistics.isSetMax_value());
     }
 
     /** Orders the least value against a committed one. Empty if the footer has none of that kind. */

@@ -18,9 +18,15 @@ import shaded.parquet.org.apache.thrift.TException;
  * What the footer of a file in a store says, apart from its row groups.
  *
  * @param schema depth first, from its root
- * @param boundedNulls the columns with a chunk that is said to hold only nulls, and yet has bounds
+ * @param doubtedNulls the columns with a chunk that is said to hold only nulls, and may hold values
+ * @param nullDictionaries the paths of the leaves that have a chunk of only nulls, and that Arrow reads as dictionaries
  */
-public record StoredFooter(List<SchemaElement> schema, long records, Origin origin, Set<String> boundedNulls) {
+public record StoredFooter(
+        List<SchemaElement> schema,
+        long records,
+        Origin origin,
+        Set<String> doubtedNulls,
+        List<List<String>> nullDictionaries) {
     /** A limit on the schema for a process with little memory. */
     public static final int SMALL_SCHEMA_BYTES = 256 << 10;
 

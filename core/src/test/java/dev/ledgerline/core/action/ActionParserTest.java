@@ -197,6 +197,16 @@ class ActionParserTest {
     }
 
     @Test
+    void anImportBelievesACountOfOnlyNullsOnlyFromAWriterOfBounds() {
+        String columns = "{'name':'a','type':'long'},{'name':'b','type':'long'}";
+        String counts = "'nullCount':{'a':2,'b':1},'numRecords':2";
+
+        assertThat(imported(columns, "{" + counts + "}").get("nullCount")).hasToString("{\"b\":1}");
+        assertThat(imported(columns, "{" + counts + ",'minValues':{'b':7}}").get("nullCount"))
+                .hasSize(2);
+    }
+
+    @Test
     void anOldTimestampBoundAllowsForAnOffsetThatWasCutToMinutes() {
         String bound = "{'at':'1890-06-01T12:00:00.000+00:53'}";
 

@@ -118,7 +118,7 @@ public final class RawFooter {
 
     public ParquetFile.Layout layout() {
         Origin origin = Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds || !hasColumnOrders);
-        boolean doubtsNulls = hasBoundedNulls || (hasGroupOfNulls && !hasBounds && createdBy.startsWith("Polars"));
+        boolean doubtsNulls = hasBoundedNulls || (hasGroupOfNulls && !hasBounds && Origin.miscountsNulls(createdBy));
         return new ParquetFile.Layout(schema, origin, doubtsNulls && !origin.hasReliableStatistics());
     }
 

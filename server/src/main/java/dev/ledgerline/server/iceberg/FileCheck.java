@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -92,10 +93,15 @@ final class FileCheck {
         ownFolder = Stores.open(table.location());
     }
 
-    /** @param filtered the columns of the filter, which need not be among the {@code selected} ones */
-    CheckedPage requireReadable(Collection<Selection> files, BitSet selected, BitSet filtered) {
+    /**
+     * @param filtered the columns of the filter, which need not be among the {@code selected} ones
+     * @param testedForNull the leaves whose nulls the filter asks for
+     */
+    CheckedPage requireReadable(
+            Collection<Selection> files, BitSet selected, BitSet filtered, Set<List<String>> testedForNull) {
         Map<RunId, CheckedRows> checked = check(files);
-        Predicate<Hazard> matters = hazard -> matters(hazard, selected, filtered);
+        Predicate<Hazard> matters = hazard -> matters(hazard, selected, filtered)
+                && (hazard.cause() != Hazard.Cause.NULL_DICTIONARY || testedForNull.contains(hazard.leaf()));
         readInt96(files, checked, matters.and(hazard -> hazard.cause() == Hazard.Cause.FAR_INT96));
         requireNoHazard(files, checked, matters);
         if (reader == Reader.PYICEBERG) {

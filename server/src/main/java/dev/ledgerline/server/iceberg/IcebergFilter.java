@@ -11,9 +11,11 @@ import dev.ledgerline.core.condition.Expression.Literal;
 import dev.ledgerline.core.condition.Expression.Operator;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,8 @@ final class IcebergFilter {
     /** By dotted name in lower case. Null where two fields are spelled alike, such as {@code a.b} and {@code `a.b`}. */
     private final Map<String, @Nullable Leaf> leaves = new HashMap<>();
 
+    private final Set<List<String>> testedForNull = new HashSet<>();
+
     IcebergFilter(TableDefinition table) {
         for (Leaf leaf : table.leaves()) {
             String name = String.join(".", leaf.path()).toLowerCase(Locale.ROOT);
@@ -62,6 +66,13 @@ final class IcebergFilter {
 
     static Expression translate(JsonNode filter, TableDefinition table) {
         return new IcebergFilter(table).translate(filter, false);
+    }
+
+    /** The paths of the leaves that the filter tests with {@code IS NULL}, however that is spelled. */
+    static Set<List<String>> testedForNull(JsonNode filter, TableDefinition table) {
+        IcebergFilter translator = new IcebergFilter(table);
+        translator.translate(filter, false);
+        return translator.testedForNull;
     }
 
     private Expression translate(JsonNode filter, boolean negated) {
@@ -112,8 +123,12 @@ final class IcebergFilter {
             return Constant.UNDECIDED;
         }
         Expression isNull = new Expression.IsNull(leaf.path());
-        if (type.equals("is-null") || type.equals("not-null")) {
-            return type.equals("is-null") ? isNull : new Expression.Not(isNull);
+        if (type.equals("is-null")) {
+            testedForNull.add(leaf.path());
+            return isNull;
+        }
+        if (type.equals("not-null")) {
+            return new Expression.Not(isNull);
         }
         if (type.startsWith("not-")) {
             Expression positive = positiveTerm(OPPOSITES.getOrDefault(type, ""), leaf, filter);

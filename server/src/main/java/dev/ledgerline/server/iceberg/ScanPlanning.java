@@ -158,7 +158,8 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
                 .requireReadable(
                         planned,
                         page.selectedAmong(newest.schema().size()),
-                        SelectedColumns.inFilter(filter, newest.schema()));
+                        SelectedColumns.inFilter(filter, newest.schema()),
+                        IcebergFilter.testedForNull(filter, newest.definition()));
         boolean withDeletes = !checked.misplaced().isEmpty();
         TaskFormat format = new TaskFormat(
                 fields,
