@@ -1,28 +1,29 @@
-# A Spark statement that found absent rows by an outer join with a checkpoint reached later appends
+# A Spark statement that finds what a checkpoint lacks can reach later appends
 
-Fixed, but for keys that were picked before they became a checkpoint. Breaks B3.
+Fixed for an outer join with `IS NULL`, a count of 0, and `NOT IN`, `NOT EXISTS` or `EXCEPT` in a source, a subquery or a `SET`. Open for other
+spellings, and for keys that were picked before they became a checkpoint. Breaks B3.
 
-**Found by** the author, by reading. An independent test of the connector added `NOT IN` over another table, as a flag, in a `SET` and behind a
-second checkpoint.
+**Found by** the author, by reading. Two independent tests of the connector added more forms.
 
 **How it showed.** A job checkpoints the table, and another appends. A `DELETE` of the keys of `t LEFT JOIN checkpoint … WHERE checkpoint.id IS NULL`
-removed the appended row. So did a count of 0.
+removed the appended row. So did a count of 0. These still do: a bound from a `WITH` clause, a view, `ORDER BY … LIMIT 1` or a join's inequality,
+arithmetic on a bound, a search in a collected array, `EXISTS` over `HAVING count(*) = 0`, and a union whose keys are counted or ranked.
 
-**Cause.** [The guard](spark-upsert-missed-appended-rows.md) knew absence only by its spelling: `BY SOURCE`, `NOT IN`, `NOT EXISTS`, an anti join or `EXCEPT`.
+**Cause.** [The guard](spark-upsert-missed-appended-rows.md) knew absence only as `BY SOURCE`, or as `NOT IN`, `NOT EXISTS`, an anti join or `EXCEPT`
+in a few places.
 
-**Fix.** It asks whether a present row can come through without a match in the earlier rows. `Lookups` puts what a subquery gives for no rows into
-each test, and has Spark fold it: only a test that becomes false or null needs a match. `Absence` counts every other step where the two meet, but for
-inner and semi joins, `INTERSECT`, and a union whose totals are not tested. In a statement that inserts nothing, it also counts keys that are other rows
-less the earlier ones. A checkpoint that was made from two versions is judged when it is made. The outcomes are as before: the statement acts on the
-earlier version, or gets `conflict`.
+**Fix.** `Absence` finds those in more places, and follows a test for null or a count of 0 through aliases to its outer join. `Lookups` puts what a
+subquery gives for no rows into a test, and counts the test if Spark folds it to true. A checkpoint that was made from two versions is judged when it
+is made. All these forms get `conflict`. None runs on an earlier version.
 
 **Test.** `AbsenceTest`, which also holds the conditions and upserts that must meet the present rows, and
-`OneVersionTest.anOuterJoinWithAnOlderSourceDeletesNoAppendedRow`. `UnguardedRowsTest.keysThatWerePickedBeforeTheirCheckpointLoseNoAppend` is an
-expected failure.
+`OneVersionTest.anOuterJoinWithAnOlderSourceDeletesNoAppendedRow`. In `UnguardedRowsTest`, `absenceInOtherWordsLosesNoAppend` and
+`keysThatWerePickedBeforeTheirCheckpointLoseNoAppend` are expected failures.
 
-**Cost.** After others' appends, `conflict` for a source that keeps the table's rows in an outer join with its checkpoint, even if it would have done
-those rows no harm. A test that Spark cannot fold, such as a UDF of a subquery's answer, counts as absence.
+**Cost.** After others' appends, these forms get `conflict` even if the checkpoint has a match for every appended row.
 
-**Tried and failed.** Counting any filter above the totals of a union refused an upsert, since Spark puts a `MERGE`'s `ON` there to choose its files.
+**Tried and failed.** A wider rule counted every outer join of the two, every filter on the totals of their union, every lookup in a `SET`, every
+comparison with a `max`, and every test that Spark could not fold. It [skipped matching rows](spark-guessed-absence-skipped-rows.md) and
+[stopped ordinary upserts](spark-batch-upserts-were-refused.md), which have the same steps, and it still missed most of the bounds above.
 By reasoning only: to judge every checkpoint of `other ANTI JOIN t` would also catch the usual way to pick an upsert's new keys. Those keys, and a bound
 that was computed before the statement, are [taken at their word](spark-stale-rows-that-pass-for-new.md).

@@ -17,4 +17,4 @@ own overwrites and merges no longer count against it.
 **Test.** `UntracedRowsTest.aReadThatRowsAreNotKnownToComeFromStopsNoAppend`, which replaces a test that expected the conflict, and
 `aLoopOfOverwritesPassesItsEarlierRounds`.
 
-**Cost.** An append whose target was only broadcast behind PySpark's `.rdd` went unchecked, until [it could be traced](spark-stale-rows-that-pass-for-new.md).
+**Cost.** An append whose target was only broadcast behind PySpark's `.rdd` is [not checked](spark-stale-rows-that-pass-for-new.md).

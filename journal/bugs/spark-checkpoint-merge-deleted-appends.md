@@ -18,7 +18,7 @@ were appended since. So does one with only its own application's inserts in betw
 
 **Cost.** Such a statement gets `conflict` if others have appended and no one version fits: its own application has appended too, or its source
 is from two versions, or [it also inserts](spark-upsert-missed-appended-rows.md). Absence that is
-[spelled otherwise](spark-absence-by-an-outer-join.md) was recognised later.
+[spelled otherwise](spark-absence-by-an-outer-join.md) is recognised only in part.
 
 **Tried and failed.** By reasoning only. A `NOT IN` over collected rows is [not guarded](spark-stale-rows-that-pass-for-new.md) against appends. That
 would stop every list of keys to keep in an application that has once read the table.

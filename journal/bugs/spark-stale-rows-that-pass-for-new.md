@@ -1,6 +1,6 @@
 # Some stale Spark rows still pass for new ones
 
-Open. The sixth case is fixed under Spark's default settings, and no fix is possible for the other seven. What is left of [rows that lose their origin](spark-rows-that-lose-their-origin.md)
+Open. A fix of the sixth case was undone, and none is possible for the other seven. What is left of [rows that lose their origin](spark-rows-that-lose-their-origin.md)
 and of [appends from a checkpoint](spark-append-forgets-what-a-checkpoint-read.md). Near E4 and E3.
 
 **Found by** the authors of the guard, by reading.
@@ -24,14 +24,6 @@ same steps, and must succeed.
 In 1 to 3, 7 and 8 even the rows can be the same. In 4 and 5 only a value differs. A table has no keys, and the test for absence may be inside a function
 of the user's, so no reading of the files tells which value matters.
 
-**Fix of 6.** An RDD's lineage and Spark's events do not say which broadcast it uses. The session extension now sees each adaptive plan that is made
-outside an action, and `UnannouncedQueries` notes the RDD that its query becomes. No plan changes. An append of such rows is then checked as one
-from Scala's `.rdd` is. It stays unchecked without adaptive execution, whose plan is the only one that leads to its query, after `ADD JAR`, and if that
-RDD is checkpointed.
-
-**Cost.** Such an append can get `conflict` from another application's merge or delete. The driver keeps up to 100 plans that were only explained or
-cached, and reads one more private field of Spark's.
-
 **The promises.** E4 keeps appends if the replacement's query reads the table. In 1 to 3 it reads files or a list, and E4 then has it replace all
 rows. E3 binds a statement that read its target. In 4 to 6 an earlier action did the reading, and the statement appends its result. One form
 is within E3's words: 4 or 5 with an RDD whose tasks scan the table during the append. E3 would allow a conflict there, but it also
@@ -41,12 +33,14 @@ is within E3's words: 4 or 5 with an RDD whose tasks scan the table during the a
 writer's statement in the same session. Neither refused any. Both removed the appended row in 1 to 3, and held key 9 twice in 4 to 6. Both also
 removed it in an overwrite from a `localCheckpoint()`, where Ledgerline keeps it.
 
-**Test.** The expected failures of `UnguardedRowsTest` and `ReadsOfTheTargetTest`. `TwinJobsTest` holds the eight twins, which pass. For 6,
-`UntracedRowsTest.anAppendFromABroadcastBehindAnRddNeverLeavesAKeyTwice`.
+**Test.** The expected failures of `UnguardedRowsTest` and `ReadsOfTheTargetTest`. `TwinJobsTest` holds the eight twins, which pass.
 
 **Tried and failed.** Holding appends to suspected reads [stopped unrelated ones](spark-append-refused-on-suspicion.md). Counting an
 application's own commits [left a job without its rows](spark-append-conflicts-with-own-delete.md). By reasoning only: checking case 5 where the
 plan shows an anti join would stop its twin between the delete and the append.
 
 For 7 and 8, the check of untraced rows was extended to `NOT IN` and to a `MERGE` that only inserts. Both jobs were then refused, and so were both
-twins. In 7 that breaks E3, by which appends stop no statement. Neither was kept. For 6, a subclass of Spark's adaptive plan does not compile in Java.
+twins. In 7 that breaks E3, by which appends stop no statement. Neither was kept.
+
+In 6, an RDD's lineage and Spark's events do not say which broadcast it uses. A hook that kept each query until it became an RDD told the two apart, but
+[filled the driver](spark-cached-plans-filled-the-driver.md). A subclass of Spark's adaptive plan does not compile in Java.

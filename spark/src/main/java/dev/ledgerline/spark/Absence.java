@@ -8,37 +8,40 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.If;
 import org.apache.spark.sql.catalyst.expressions.IsNull;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
+import org.apache.spark.sql.catalyst.expressions.aggregate.Count;
 import org.apache.spark.sql.catalyst.optimizer.EliminateOuterJoin;
 import org.apache.spark.sql.catalyst.plans.FullOuter$;
-import org.apache.spark.sql.catalyst.plans.InnerLike;
 import org.apache.spark.sql.catalyst.plans.LeftAnti$;
 import org.apache.spark.sql.catalyst.plans.LeftOuter$;
 import org.apache.spark.sql.catalyst.plans.RightOuter$;
-import org.apache.spark.sql.catalyst.plans.logical.BinaryNode;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.Except;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
-import org.apache.spark.sql.catalyst.plans.logical.Intersect;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LateralJoin;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.connector.write.RowLevelOperation.Command;
 import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds where a statement may act on rows of a table because an earlier read of that table lacks them.
  *
- * <p>That is wherever the two meet, and a present row comes through although the earlier rows hold no match for it.
+ * <p>It knows only forms that say so: a negated subquery, an anti join, EXCEPT, an outer join that is tested for null,
+ * and a lookup whose test holds for a row without a match. Wider guesses stop ordinary upserts.
  */
 final class Absence {
     private final LogicalPlan statement;
@@ -50,38 +53,56 @@ final class Absence {
         this.reads = reads;
     }
 
-    /** Among the rows that it rewrites. */
-    boolean selectsRowsOfTarget(ReplaceData write, long present) {
+    /** Whether it asks outright for the target's rows that are lacking, and so can run on the earlier version. */
+    boolean namesRowsOfTarget(ReplaceData write, long present) {
+        return write.operation().command() == Command.MERGE
+                ? RunningStatement.changesRowsThatItsSourceLacks()
+                : lookups(present).areNegatedIn(write.condition());
+    }
+
+    /** Whether it reaches them in another way, by which it may be meant to reach other appended rows too. */
+    boolean reachesRowsOfTarget(ReplaceData write, long present) {
         // An upsert's keys must meet the present rows, however it has chosen them.
-        if (!RunningStatement.insertsUnmatchedRows()
-                && Trees.nodes(statement, LogicalPlan.class).stream()
-                        .anyMatch(step -> picksUnmatchedKeys(step, present))) {
+        if (!RunningStatement.insertsUnmatchedRows() && steps().anyMatch(step -> picksUnmatchedKeys(step, present))) {
             return true;
-        }
-        if (write.operation().command() == Command.MERGE) {
-            return RunningStatement.changesRowsThatItsSourceLacks();
         }
         Lookups lookups = lookups(present);
-        if (lookups.passUnmatched(write.condition())) {
-            return true;
-        }
-        // What an UPDATE looks up for a row that its condition has not matched is a null or a zero.
-        return !lookups.areIn(write.condition())
-                && write.query().exists(step -> step instanceof Project && hasAny(step, lookups::varyByRow));
+        Expression condition = write.condition();
+        return switch (write.operation().command()) {
+            case MERGE -> false;
+            case DELETE -> lookups.holdWithoutMatch(condition) || lookups.areExceededIn(condition);
+            case UPDATE ->
+                lookups.holdWithoutMatch(condition)
+                        || (!lookups.restrict(condition)
+                                && write.query()
+                                        .exists(step -> step instanceof Project
+                                                && hasAny(
+                                                        step,
+                                                        column -> overwritesUnmatched(column, condition, lookups))));
+        };
+    }
+
+    /** Spark writes an assignment as IF(condition, new, old). To fill in nulls takes nothing away. */
+    private static boolean overwritesUnmatched(Expression column, Expression condition, Lookups lookups) {
+        return column instanceof Alias alias
+                && alias.child() instanceof If assignment
+                && !condition.exists(new IsNull(assignment.falseValue())::semanticEquals)
+                && (lookups.denyMatchIn(assignment.trueValue()) || lookups.giveConstant(assignment.trueValue()));
     }
 
     /** From rows of other origin, which then name those of the target. */
     private boolean picksUnmatchedKeys(LogicalPlan step, long present) {
-        if (step instanceof Filter filter) {
-            return (isOther(filter.child(), present) && lookups(present).holdWithoutMatch(filter.condition()))
-                    || Trees.nodes(filter.child(), Join.class).stream()
-                            .anyMatch(join -> isOuter(
-                                    join,
-                                    (kept, optional) -> isOther(kept, present)
-                                            && isEarlier(optional, present)
-                                            && testsForNull(filter.condition(), optional)));
+        if (anyTest(
+                step,
+                (rows, test) -> (isOther(rows, present)
+                                && lookups(present).holdWithoutMatch(spelledOut(test, rows, null)))
+                        || findsNoPartner(
+                                rows,
+                                test,
+                                (join, kept, optional) -> isOther(kept, present) && isEarlier(optional, present)))) {
+            return true;
         }
-        return (step instanceof Except || (step instanceof Join join && join.joinType() instanceof LeftAnti$))
+        return isDifference(step)
                 && isOther(step.children().head(), present)
                 && isEarlier(step.children().last(), present);
     }
@@ -93,56 +114,124 @@ final class Absence {
                                 && scan.table() instanceof RowLevelOperationTable);
     }
 
-    private static boolean testsForNull(Expression condition, LogicalPlan rows) {
-        return condition.exists(
-                test -> test instanceof IsNull && test.references().subsetOf(rows.outputSet()));
-    }
-
     /** Among those that its source or a subquery scans of the table. */
     boolean selectsRowsOfSource() {
+        return steps().anyMatch(step -> subtracts(step) || anyTest(step, this::passesUnmatched));
+    }
+
+    private Stream<LogicalPlan> steps() {
         // An outer join whose unmatched rows are filtered out is an inner one.
         LogicalPlan plain = statement.transformUpWithSubqueries(Trees.<LogicalPlan, Filter>each(
                 Filter.class, filter -> filter.child() instanceof Join ? EliminateOuterJoin.apply(filter) : filter));
-        return Trees.nodes(plain, LogicalPlan.class).stream().anyMatch(this::passesUnmatched);
+        return Trees.nodes(plain, LogicalPlan.class).stream();
     }
 
-    private boolean passesUnmatched(LogicalPlan step) {
-        if (step instanceof Join join) {
-            return keepsUnmatched(join) || join.condition().exists(test -> passesUnmatched(join, test));
+    private boolean subtracts(LogicalPlan step) {
+        if (isDifference(step)) {
+            return meets(step.children().head(), step.children().last());
         } else if (step instanceof Filter filter) {
-            return passesUnmatched(filter.child(), filter.condition()) || testsCountOfBoth(filter);
-        } else if (step instanceof Except except) {
-            return meets(except.left(), except.right());
-        } else if (step instanceof BinaryNode pair) {
-            return !(step instanceof Intersect)
-                    && (meets(pair.left(), pair.right()) || meets(pair.right(), pair.left()));
-        } else if (step instanceof LateralJoin join
-                && join.joinType() instanceof InnerLike
-                && !Lookups.alwaysHasARow(join.right().plan())) {
-            return false;
+            return scanned(filter.child()).anyMatch(version -> lookups(version).areNegatedIn(filter.condition()));
         }
         return !(step instanceof ReplaceData)
-                && children(step).anyMatch(input -> hasAny(step, value -> looksUp(input, value)));
+                && children(step)
+                        .anyMatch(rows -> hasAny(
+                                step,
+                                value -> SubqueryExpression.hasSubquery(value)
+                                        && scanned(rows).anyMatch(version -> lookups(version)
+                                                .denyMatchIn(value))
+                                        && isFromTable(rows, value)));
     }
 
-    private boolean looksUp(LogicalPlan rows, Expression value) {
-        return SubqueryExpression.hasSubquery(value)
-                && scanned(rows).anyMatch(version -> lookups(version).varyByRow(value))
-                && isFromTable(rows, value);
+    private static boolean isDifference(LogicalPlan step) {
+        return step instanceof Except || (step instanceof Join join && join.joinType() instanceof LeftAnti$);
     }
 
-    private boolean passesUnmatched(LogicalPlan rows, Expression condition) {
-        return scanned(rows).anyMatch(version -> lookups(version).passUnmatched(condition));
+    private boolean passesUnmatched(LogicalPlan rows, Expression test) {
+        Expression whole = spelledOut(test, rows, null);
+        return (SubqueryExpression.hasSubquery(whole)
+                        && scanned(rows).anyMatch(version -> lookups(version).holdWithoutMatch(whole))
+                        && isFromTable(rows, test))
+                || findsNoPartner(
+                        rows,
+                        test,
+                        (join, kept, optional) ->
+                                meets(kept, optional) && join.condition().exists(on -> isFromTable(kept, on)))
+                || (countedAsZero(whole).isPresent()
+                        && Trees.nodes(rows, LateralJoin.class).stream()
+                                .anyMatch(join -> test.references()
+                                                .subsetOf(join.right().plan().outputSet())
+                                        && meets(join.left(), join.right().plan())));
     }
 
-    private boolean keepsUnmatched(Join join) {
-        if (join.joinType() instanceof LeftAnti$) {
-            return meets(join.left(), join.right());
-        }
-        // An upsert may look up the keys of its new rows both in the table and in earlier rows.
-        return isOuter(
-                join,
-                (kept, optional) -> meets(kept, optional) && join.condition().exists(test -> isFromTable(kept, test)));
+    /** @param kind is given the rows and each test of a filter, or of the WHEN clauses of a MERGE */
+    private static boolean anyTest(LogicalPlan step, BiPredicate<LogicalPlan, Expression> kind) {
+        Stream<Expression> conditions = step instanceof Filter filter
+                ? Stream.of(filter.condition())
+                : step instanceof MergeRows merge
+                        ? Trees.list(merge.matchedInstructions()).stream().map(MergeRows.Instruction::condition)
+                        : Stream.empty();
+        return conditions
+                .flatMap(Lookups::tests)
+                .anyMatch(test -> kind.test(step.children().head(), test));
+    }
+
+    private interface OuterJoinTest {
+        boolean test(Join join, LogicalPlan kept, LogicalPlan optional);
+    }
+
+    /** Whether a test asks for the rows that such an outer join has filled up with nulls. */
+    private static boolean findsNoPartner(LogicalPlan rows, Expression test, OuterJoinTest kind) {
+        return Trees.nodes(rows, Join.class).stream()
+                .anyMatch(join -> isOuter(
+                        join,
+                        (kept, optional) -> Lookups.tests(spelledOut(test, rows, optional))
+                                        .anyMatch(part -> isEmpty(part, optional))
+                                && kind.test(join, kept, optional)));
+    }
+
+    private static boolean isEmpty(Expression test, LogicalPlan side) {
+        return (test instanceof IsNull isNull ? Optional.of(isNull.child()) : countedAsZero(test))
+                .filter(value ->
+                        value instanceof Attribute column && side.outputSet().contains(column))
+                .isPresent();
+    }
+
+    private static Optional<Expression> countedAsZero(Expression test) {
+        return test instanceof EqualTo equal
+                        && equal.left() instanceof AggregateExpression total
+                        && total.aggregateFunction() instanceof Count count
+                        && Lookups.isZero(equal.right())
+                ? Trees.list(count.children()).stream().findFirst()
+                : Optional.empty();
+    }
+
+    /** With the definitions in {@code rows} in the place of their names, down to the columns of {@code base}. */
+    private static Expression spelledOut(Expression value, LogicalPlan rows, @Nullable LogicalPlan base) {
+        return value.transformUp(Trees.<Expression, Attribute>each(
+                Attribute.class,
+                column -> base != null && base.outputSet().contains(column)
+                        ? column
+                        : Trees.nodes(rows, LogicalPlan.class).stream()
+                                .flatMap(step -> definition(step, column).stream()
+                                        .filter(unused -> step.children().size() == 1)
+                                        .map(made -> isCopyOrTest(made)
+                                                ? spelledOut(
+                                                        made, step.children().head(), base)
+                                                : column))
+                                .findFirst()
+                                .orElse(column)));
+    }
+
+    /** Other definitions stay names, since a chain of them could grow without bound. */
+    private static boolean isCopyOrTest(Expression made) {
+        return made.collectLeaves().size() <= 1 || SubqueryExpression.hasSubquery(made);
+    }
+
+    private static Optional<Expression> definition(LogicalPlan step, Attribute column) {
+        return Trees.list(step.expressions()).stream()
+                .filter(value -> value instanceof Alias alias && alias.exprId().equals(column.exprId()))
+                .findFirst()
+                .map(alias -> ((Alias) alias).child());
     }
 
     /** @param sides tests the one that keeps its unmatched rows, and the other */
@@ -150,18 +239,6 @@ final class Absence {
         boolean isFull = join.joinType() instanceof FullOuter$;
         return ((isFull || join.joinType() instanceof LeftOuter$) && sides.test(join.left(), join.right()))
                 || ((isFull || join.joinType() instanceof RightOuter$) && sides.test(join.right(), join.left()));
-    }
-
-    /** As in a union of the two, whose keys are wanted if they occur once. */
-    private boolean testsCountOfBoth(Filter filter) {
-        return Trees.nodes(filter.child(), LogicalPlan.class).stream()
-                .filter(step -> hasAny(
-                        step,
-                        value -> value instanceof Alias total
-                                && total.exists(AggregateExpression.class::isInstance)
-                                && filter.condition().references().contains(total.toAttribute())))
-                .flatMap(step -> Trees.nodes(step, Union.class).stream())
-                .anyMatch(union -> meets(union, union));
     }
 
     private boolean meets(LogicalPlan scans, LogicalPlan earlier) {
@@ -192,9 +269,7 @@ final class Absence {
         } else if (children(rows).anyMatch(input -> input.outputSet().contains(column))) {
             return children(rows).anyMatch(input -> isFromTable(input, column));
         }
-        return Trees.list(rows.expressions()).stream()
-                .filter(value -> value instanceof Alias alias && alias.exprId().equals(column.exprId()))
-                .findFirst()
+        return definition(rows, column)
                 .map(value -> children(rows).anyMatch(input -> isFromTable(input, value)))
                 .orElseGet(() -> scanned(rows).findAny().isPresent());
     }

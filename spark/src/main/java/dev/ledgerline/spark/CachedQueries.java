@@ -41,7 +41,7 @@ final class CachedQueries {
                 && rows.id() == rdd;
     }
 
-    static Object field(Object owner, String name) {
+    private static Object field(Object owner, String name) {
         try {
             return FieldUtils.readField(owner, name, true);
         } catch (IllegalAccessException e) {

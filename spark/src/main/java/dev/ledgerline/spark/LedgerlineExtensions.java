@@ -11,7 +11,6 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
         extensions.injectOptimizerRule(session -> new TargetCopies());
         extensions.injectOptimizerRule(session -> new TableListing());
         extensions.injectPostHocResolutionRule(EvolvedSources::new);
-        extensions.injectColumnar(session -> new UnannouncedQueries.Hook());
         return BoxedUnit.UNIT;
     }
 }

@@ -195,9 +195,7 @@ final class LedgerlineTable
      * append, which shows only in that it scans its own target.
      */
     private Effect appending() {
-        Read read = RunningStatement.versionsRead(ref)
-                .or(() -> RunningStatement.versionsPlanned(ref))
-                .orElse(null);
+        Read read = RunningStatement.versionsRead(ref).orElse(null);
         if (read == null) {
             return Effect.append();
         }

@@ -5,14 +5,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.And;
-import org.apache.spark.sql.catalyst.expressions.BinaryComparison;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Exists;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.GreaterThan;
-import org.apache.spark.sql.catalyst.expressions.GreaterThanOrEqual;
 import org.apache.spark.sql.catalyst.expressions.InSubquery;
 import org.apache.spark.sql.catalyst.expressions.LessThan;
-import org.apache.spark.sql.catalyst.expressions.LessThanOrEqual;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Not;
 import org.apache.spark.sql.catalyst.expressions.Or;
@@ -31,7 +29,6 @@ import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.OneRowRelation;
-import org.apache.spark.sql.types.AtomicType;
 
 /**
  * Some of an expression's subqueries, and what becomes of a row for which they find nothing.
@@ -41,32 +38,51 @@ import org.apache.spark.sql.types.AtomicType;
 record Lookups(Predicate<LogicalPlan> counts) {
     private static final int FOLDING_ROUNDS = 4;
 
-    boolean areIn(Expression value) {
+    private boolean areIn(Expression value) {
         return value.exists(this::isOne);
     }
 
-    /** Leaves out a subquery that gives all rows one plain value, which is as good as a literal. */
-    boolean varyByRow(Expression value) {
-        return value.exists(part -> isOne(part)
-                && !(part instanceof ScalarSubquery scalar
-                        && !scalar.isCorrelated()
-                        && scalar.dataType() instanceof AtomicType));
+    /** Whether every alternative of a condition consults one. */
+    boolean restrict(Expression condition) {
+        if (condition instanceof And both) {
+            return restrict(both.left()) || restrict(both.right());
+        }
+        return condition instanceof Or either ? restrict(either.left()) && restrict(either.right()) : areIn(condition);
     }
 
-    /** Whether some test of a condition may hold for a row because they lack something. */
-    boolean passUnmatched(Expression condition) {
-        return holdWithoutMatch(condition)
-                || tests(condition)
-                        .anyMatch(
-                                test -> liesBeyondAll(test) || test.exists(part -> part instanceof Not && areIn(part)));
+    boolean areNegatedIn(Expression condition) {
+        return condition.exists(part -> part instanceof Not && areIn(part));
     }
 
-    /** Whether some test of a condition looks a row up, and may hold if it finds nothing. */
+    /** By NOT IN or NOT EXISTS. */
+    boolean denyMatchIn(Expression value) {
+        return value.exists(part -> part instanceof Not not
+                && (not.child() instanceof InSubquery || not.child() instanceof Exists)
+                && areIn(not));
+    }
+
+    /** Whether some test of a condition looks a row up, and is sure to hold if it finds nothing. */
     boolean holdWithoutMatch(Expression condition) {
-        return tests(condition).anyMatch(test -> varyByRow(test) && !isNeverTrue(withoutMatch(test)));
+        return tests(condition)
+                .anyMatch(test -> areIn(test)
+                        && constantWithoutMatch(test)
+                                .filter(Literal.TrueLiteral()::equals)
+                                .isPresent());
     }
 
-    private static Stream<Expression> tests(Expression condition) {
+    /** Whether a value is the same for all rows for which they find nothing, such as a null. */
+    boolean giveConstant(Expression value) {
+        return areIn(value) && constantWithoutMatch(value).isPresent();
+    }
+
+    private Optional<Literal> constantWithoutMatch(Expression value) {
+        Expression unmatched = withoutMatch(value);
+        return !unmatched.fastEquals(value) && folded(unmatched) instanceof Literal constant
+                ? Optional.of(constant)
+                : Optional.empty();
+    }
+
+    static Stream<Expression> tests(Expression condition) {
         return condition instanceof And || condition instanceof Or
                 ? Trees.list(condition.children()).stream().flatMap(Lookups::tests)
                 : Stream.of(condition);
@@ -76,19 +92,28 @@ record Lookups(Predicate<LogicalPlan> counts) {
         return part instanceof SubqueryExpression subquery && counts.test(subquery.plan());
     }
 
-    /** To be above their greatest value, or below their least, is to be none of them. */
-    private boolean liesBeyondAll(Expression test) {
-        boolean isGreater = test instanceof GreaterThan || test instanceof GreaterThanOrEqual;
-        return (isGreater || test instanceof LessThan || test instanceof LessThanOrEqual)
-                && test instanceof BinaryComparison sides
-                && (takes(sides.right(), isGreater ? Max.class : Min.class)
-                        || takes(sides.left(), isGreater ? Min.class : Max.class));
+    /** To be above the greatest value of the same column, or below the least, is to be none of them. */
+    boolean areExceededIn(Expression condition) {
+        return tests(condition)
+                .anyMatch(test -> (test instanceof GreaterThan above && isAbove(above.left(), above.right()))
+                        || (test instanceof LessThan below && isAbove(below.right(), below.left())));
     }
 
-    private boolean takes(Expression value, Class<?> function) {
-        return value.exists(part -> part instanceof ScalarSubquery scalar
+    private boolean isAbove(Expression high, Expression low) {
+        return isExtreme(low, Max.class, high) || isExtreme(high, Min.class, low);
+    }
+
+    private boolean isExtreme(Expression value, Class<?> function, Expression of) {
+        return value instanceof ScalarSubquery scalar
+                && !scalar.isCorrelated()
                 && isOne(scalar)
-                && scalar.plan().expressions().exists(result -> result.exists(function::isInstance)));
+                && scalar.plan() instanceof Aggregate plan
+                && plan.aggregateExpressions().head() instanceof Alias result
+                && result.child() instanceof AggregateExpression total
+                && function.isInstance(total.aggregateFunction())
+                && total.aggregateFunction().children().head() instanceof Attribute earlier
+                && of instanceof Attribute column
+                && earlier.name().equalsIgnoreCase(column.name());
     }
 
     /** A subquery stays if its answer is not known. */
@@ -96,17 +121,17 @@ record Lookups(Predicate<LogicalPlan> counts) {
         return test.transformDown(Trees.each(Expression.class, part -> {
             if (part instanceof InSubquery in && isOne(in.query())) {
                 return valueOfNoRows(in.query()).filter(Lookups::isNull).isPresent() ? Literal.FalseLiteral() : part;
-            } else if (part instanceof Exists exists && isOne(exists)) {
+            } else if (part instanceof Exists exists && exists.isCorrelated() && isOne(exists)) {
                 return alwaysHasARow(exists.plan()) ? part : Literal.FalseLiteral();
             }
-            return part instanceof ScalarSubquery scalar && isOne(scalar)
+            return part instanceof ScalarSubquery scalar && scalar.isCorrelated() && isOne(scalar)
                     ? valueOfNoRows(scalar).orElse(part)
                     : part;
         }));
     }
 
     /** Whether it may have one for each outer row, by an aggregate without groups. */
-    static boolean alwaysHasARow(LogicalPlan subquery) {
+    private static boolean alwaysHasARow(LogicalPlan subquery) {
         return subquery.exists(step -> isTotal(step) && SubExprUtils.hasOuterReferences(step));
     }
 
@@ -117,7 +142,7 @@ record Lookups(Predicate<LogicalPlan> counts) {
     private static Optional<Expression> valueOfNoRows(SubqueryExpression subquery) {
         LogicalPlan plan = subquery.plan();
         if (isTotal(plan)
-                && (subquery.isCorrelated() || subquery instanceof ScalarSubquery)
+                && subquery.isCorrelated()
                 && ((Aggregate) plan).aggregateExpressions().head() instanceof Alias result) {
             return Optional.of(result.child().transformDown(Trees.each(AggregateExpression.class, Lookups::ofNoRows)));
         }
@@ -134,8 +159,8 @@ record Lookups(Predicate<LogicalPlan> counts) {
         return folded(value) instanceof Literal constant && constant.value() == null;
     }
 
-    private static boolean isNeverTrue(Expression test) {
-        return folded(test) instanceof Literal constant && !Boolean.TRUE.equals(constant.value());
+    static boolean isZero(Expression value) {
+        return folded(value) instanceof Literal constant && Long.valueOf(0).equals(constant.value());
     }
 
     private static Expression folded(Expression value) {

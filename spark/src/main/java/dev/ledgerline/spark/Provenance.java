@@ -80,7 +80,6 @@ final class Provenance extends SparkListener {
 
     private final CachedQueries caches = new CachedQueries();
     private final Map<Integer, List<Source>> tablesByCache = new ConcurrentHashMap<>();
-    private final UnannouncedQueries unannounced = new UnannouncedQueries();
 
     /** An eager checkpoint's job is heard of before its query. */
     private final Map<String, List<RDDInfo>> lastJobByExecution = new HashMap<>();
@@ -106,10 +105,6 @@ final class Provenance extends SparkListener {
                 memory.add(Look.unannounced(way, table.version(), files.where(), Set.of(columns.fieldNames())));
             }
         }
-    }
-
-    static UnannouncedQueries unannounced(QueryExecution query) {
-        return of(query.sparkSession().sparkContext()).unannounced;
     }
 
     static TableMemory memory(TableRef table) {
@@ -218,7 +213,6 @@ final class Provenance extends SparkListener {
             if (rdd instanceof ParallelCollectionRDD) {
                 sources.add(new Source.Untraced(Source.Way.DRIVER, frameMadeAt));
             } else if (rdd instanceof SQLExecutionRDD query && !isNoted(query.sqlRDD())) {
-                unannounced.behind(rdd.id()).forEach(table -> sources.add(new Source.Planned(table)));
                 sources.add(new Source.Untraced(Source.Way.RDD, rdd.id()));
             }
             for (var parent : Trees.list(rdd.dependencies())) {
@@ -242,7 +236,6 @@ final class Provenance extends SparkListener {
                 .sorted(Comparator.comparingInt(RDDInfo::id))
                 .toList();
         passDown(rdds);
-        unannounced.release();
         rdds.stream().filter(rdd -> rdd.storageLevel().isValid()).forEach(this::noteIfCache);
         Properties properties = Objects.requireNonNullElseGet(job.properties(), Properties::new);
         String execution = properties.getProperty(SQLExecution.EXECUTION_ID_KEY());

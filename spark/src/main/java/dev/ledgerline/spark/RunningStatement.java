@@ -8,6 +8,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.DropTable;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
+import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -87,16 +88,12 @@ final class RunningStatement {
     /** The same for one leaf of its plan, once {@link #versionsRead(TableRef)} has been asked. */
     static Optional<Read> versionsRead(TableRef table, LogicalPlan leaf) {
         Stream<Source> fed = feedingBatch(find().orElseThrow()).filter(batch -> Provenance.isRdd(leaf)).stream()
-                .flatMap(batch -> Provenance.of(batch, table).stream());
+                .flatMap(batch -> Provenance.of(batch, table).stream())
+                // A checkpoint that is older than the batch's read holds nothing of it.
+                .filter(source -> !(leaf instanceof LogicalRDD rows && source instanceof TableRef read)
+                        || Provenance.memory(read)
+                                .wasScannedBefore(read.version(), rows.rdd().id()));
         return Read.among(table, Stream.concat(Provenance.ofPart(leaf).stream(), fed));
-    }
-
-    /** What only the plan behind one of its RDDs shows of {@code table}, as when that was broadcast. */
-    static Optional<Read> versionsPlanned(TableRef table) {
-        return Read.among(
-                table,
-                Provenance.of(find().orElseThrow(), table).stream()
-                        .flatMap(source -> source instanceof Source.Planned read ? Stream.of(read.table()) : null));
     }
 
     static boolean readsUnmatchedRows(TableRef table) {

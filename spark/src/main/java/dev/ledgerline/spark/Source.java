@@ -1,7 +1,7 @@
 package dev.ledgerline.spark;
 
 /** Where some of a query's rows come from. */
-sealed interface Source permits TableRef, Source.Untraced, Source.Planned, Source.Unmatched {
+sealed interface Source permits TableRef, Source.Untraced, Source.Unmatched {
 
     /** How rows leave Spark's sight. */
     enum Way {
@@ -21,7 +21,4 @@ sealed interface Source permits TableRef, Source.Untraced, Source.Planned, Sourc
 
     /** A table whose rows a checkpoint or an RDD may hold because an earlier read lacked them. */
     record Unmatched(TableRef table) implements Source {}
-
-    /** A table in the plan of a query that became an RDD unannounced. Its rows count as untraced too. */
-    record Planned(TableRef table) implements Source {}
 }

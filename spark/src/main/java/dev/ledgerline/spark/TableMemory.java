@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -81,6 +82,16 @@ final class TableMemory {
         }
     }
 
+    /** Whether this version, or a later one, had been scanned when an RDD was made. */
+    synchronized boolean wasScannedBefore(long version, int rdd) {
+        Map.Entry<Long, Long> newest = newestScanned(Source.Way.RDD, rdd);
+        return newest != null && version <= newest.getValue();
+    }
+
+    private Map.@Nullable Entry<Long, Long> newestScanned(Source.Way way, long madeAt) {
+        return scanned.getOrDefault(way, Collections.emptyNavigableMap()).floorEntry(madeAt);
+    }
+
     synchronized boolean isScanned() {
         return !scanned.isEmpty();
     }
@@ -131,8 +142,7 @@ final class TableMemory {
     }
 
     private boolean mayRestOn(Source.Untraced rows, Held held) {
-        Map.Entry<Long, Long> newest = scanned.getOrDefault(rows.way(), Collections.emptyNavigableMap())
-                .floorEntry(rows.madeAt());
+        Map.Entry<Long, Long> newest = newestScanned(rows.way(), rows.madeAt());
         return rows.way() == held.look.way()
                 && newest != null
                 && held.look.version() <= newest.getValue()

@@ -32,13 +32,14 @@ final class TargetVersion {
                 RunningStatement.find().orElseThrow().normalized(),
                 leaf -> RunningStatement.versionsRead(present, leaf));
         boolean inSource = absence.selectsRowsOfSource() || RunningStatement.readsUnmatchedRows(present);
-        if (!(inSource || absence.selectsRowsOfTarget(write, version))
+        boolean mayMove = !inSource && absence.namesRowsOfTarget(write, version);
+        if (!(mayMove || inSource || absence.reachesRowsOfTarget(write, version))
                 || !hasAppends(read.oldest(), present, commit -> !memory.isOwn(commit.version()))) {
             return version;
         }
         // A scan in the source would not move along, and an insert would not see that its key has been appended.
         // A job must see the rows that it has written itself, by whatever statement.
-        if (inSource
+        if (!mayMove
                 || RunningStatement.insertsUnmatchedRows()
                 || hasAppends(read.oldest(), target.at(read.newest()), commit -> true)
                 || hasCommits(read.oldest(), present, commit -> memory.isOwn(commit.version()) && commit.added() > 0)) {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** However a statement asks for what a checkpoint of its target lacks, it spares later appends. A match finds them. */
+/** A statement that asks for what a checkpoint of its target lacks takes no later append. A match finds them. */
 class AbsenceTest extends OnSpark {
     /** The table has 1, 3, 7 and 7. The view {@code kept} has some of them. Then another appends. */
     private static String overtaken(String kept, int appended) throws Exception {
@@ -27,17 +27,20 @@ class AbsenceTest extends OnSpark {
                 "(SELECT max(part) FROM kept k WHERE k.id = t.id) IS NULL",
                 "nvl((SELECT sum(id) FROM kept k WHERE k.id = t.id), 0) < 1",
                 "CASE WHEN id IN (SELECT id FROM kept) THEN FALSE ELSE TRUE END",
-                "EXISTS (SELECT count(*) FROM kept k WHERE k.id = t.id HAVING count(*) = 0)",
-                "array_position((SELECT collect_list(id) FROM kept), id) = 0",
+                "id IN (SELECT id FROM (SELECT r.id, k.id k FROM range(9) r LEFT JOIN kept k ON r.id = k.id) WHERE k IS NULL)",
+                "id IN (SELECT r.id FROM range(9) r LEFT JOIN kept k ON r.id = k.id GROUP BY r.id HAVING count(k.id) = 0)",
                 "id > (SELECT max(id) FROM kept)",
                 "id IN (SELECT id FROM range(9) WHERE id NOT IN (SELECT id FROM kept))",
                 "id IN (SELECT id FROM range(9) EXCEPT SELECT id FROM kept)",
                 "id IN (SELECT r.id FROM range(9) r LEFT JOIN kept k ON r.id = k.id WHERE k.id IS NULL)"
             })
-    void aConditionThatHoldsWithoutAMatchSparesAppendedRows(String condition) throws Exception {
+    void aConditionThatHoldsWithoutAMatchIsRefusedUntilItsSourceIsMadeAnew(String condition) throws Exception {
         String table = overtaken("id <> 7", 4);
+        String delete = "DELETE FROM " + table + " t WHERE " + condition;
 
-        sql("DELETE FROM " + table + " t WHERE " + condition);
+        assertConflict(() -> sql(delete));
+        spark.table(table).filter("id <> 7").localCheckpoint().createOrReplaceTempView("kept");
+        sql(delete);
 
         assertThat(ids(table)).containsExactly(1, 3, 4);
     }
@@ -82,13 +85,36 @@ class AbsenceTest extends OnSpark {
         assertThat(ids(table)).containsExactly(1, 3, 5, 7, 7);
     }
 
-    @Test
-    void aLookupEmptiesNoColumnOfAnAppendedRow() throws Exception {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE %s t SET id = (SELECT max(id) + 10 FROM kept k WHERE k.id = t.id)",
+                "UPDATE %s t SET id = (SELECT max(id) FROM kept k WHERE k.id = t.id) WHERE id IN (SELECT id FROM kept) OR part = 'd'",
+                "UPDATE %s SET id = CASE WHEN id NOT IN (SELECT id FROM kept) THEN 0 ELSE id END",
+                "MERGE INTO %s t USING (SELECT r.id, k.id k FROM range(9) r LEFT JOIN kept k ON r.id = k.id) s ON t.id = s.id WHEN MATCHED AND s.k IS NULL THEN DELETE"
+            })
+    void aLookupTakesNothingFromAnAppendedRow(String statement) throws Exception {
         String table = overtaken("TRUE", 4);
 
-        sql("UPDATE " + table + " t SET id = (SELECT max(id) + 10 FROM kept k WHERE k.id = t.id)");
+        assertConflict(() -> sql(statement.formatted(table)));
 
-        assertThat(ids(table)).containsExactly(4, 11, 13, 17, 17);
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id = coalesce(id, (SELECT max(id) FROM kept k WHERE k.part = t.part))",
+                "id = coalesce((SELECT max(id) FROM kept k WHERE k.part = t.part AND k.id = 3), id)",
+                "id = (SELECT max(id) FROM kept k WHERE k.part = t.part) WHERE id IS NULL"
+            })
+    void aLookupThatFillsInNullsReachesAppendedRows(String assignment) throws Exception {
+        String table = overtaken("TRUE", 4);
+        sql("INSERT INTO " + table + " VALUES (NULL, 'c')");
+
+        sql("UPDATE " + table + " t SET " + assignment);
+
+        assertThat(ids(table)).containsExactly(1, 3, 3, 4, 7, 7);
     }
 
     @ParameterizedTest
@@ -98,8 +124,7 @@ class AbsenceTest extends OnSpark {
                 "SELECT x.id FROM kept k RIGHT JOIN %s x ON x.id = k.id GROUP BY x.id HAVING count(k.id) = 0",
                 "WITH x AS (SELECT id + 0 id FROM %s) SELECT id FROM x FULL JOIN kept k USING (id) WHERE k.part IS NULL",
                 "SELECT id FROM (SELECT id, id IN (SELECT id FROM kept) known FROM %s) WHERE known = FALSE",
-                "SELECT id FROM %s x, LATERAL (SELECT count(*) n FROM kept k WHERE k.id = x.id) WHERE n = 0",
-                "SELECT id FROM (SELECT id FROM %s UNION ALL SELECT id FROM kept) GROUP BY id HAVING count(*) = 1"
+                "SELECT id FROM %s x, LATERAL (SELECT count(*) n FROM kept k WHERE k.id = x.id) WHERE n = 0"
             })
     void aSourceThatKeepsUnmatchedRowsIsRefusedUntilItIsMadeAnew(String source) throws Exception {
         String table = overtaken("TRUE", 4);
@@ -121,6 +146,9 @@ class AbsenceTest extends OnSpark {
                 "(SELECT max(part) FROM kept k WHERE k.id = t.id) IS NOT NULL",
                 "id = (SELECT max(id) FROM kept k WHERE k.id = t.id)",
                 "id IN (SELECT max(id) FROM kept)",
+                "array_contains((SELECT collect_set(id) FROM kept), id)",
+                "id >= (SELECT max(id) FROM kept k WHERE k.id = t.id)",
+                "id > (SELECT max(id) - 1 FROM kept)",
                 "id > 3 AND id < (SELECT max(id) + 1 FROM kept)",
                 "id >= (SELECT avg(id) FROM kept)",
                 "id IN (SELECT x.id FROM %s x JOIN kept k ON x.id = k.id GROUP BY x.id HAVING count(*) > 1)",
@@ -150,6 +178,7 @@ class AbsenceTest extends OnSpark {
             strings = {
                 "SELECT f.id, coalesce(k.part, f.part) part FROM f LEFT JOIN %s x ON f.id = x.id LEFT JOIN kept k ON f.id = k.id",
                 "SELECT f.id, nvl((SELECT max(part) FROM kept k WHERE k.id = f.id), f.part) part FROM f JOIN %s x USING (id)",
+                "SELECT f.* FROM f LEFT JOIN %s x USING (id) WHERE f.id > (SELECT max(id) FROM kept)",
                 "SELECT id, max(part) part FROM (SELECT * FROM %s UNION ALL SELECT * FROM kept UNION ALL SELECT * FROM f) GROUP BY id"
             })
     void anUpsertThatReadsBothMatchesAppendedRows(String source) throws Exception {

@@ -321,4 +321,15 @@ class ConnectorTest extends OnSpark {
 
         assertThatCode(() -> session.catalog().listTables()).doesNotThrowAnyException();
     }
+
+    @Test
+    @KnownBug("spark-file-column-in-a-condition")
+    void aDeleteMayTestTheFileOfARow() {
+        sql("CREATE TABLE ledger.by_file AS SELECT id FROM range(0, 2, 1, 1)");
+
+        assertThatCode(() -> sql("DELETE FROM ledger.by_file WHERE _file <> 'x' AND id = 1"))
+                .doesNotThrowAnyException();
+
+        assertThat(number("SELECT count(*) FROM ledger.by_file")).isOne();
+    }
 }

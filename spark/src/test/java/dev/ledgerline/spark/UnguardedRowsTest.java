@@ -17,6 +17,8 @@ import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that rest on a read which is out of date, and that the connector takes for new ones. */
 class UnguardedRowsTest extends OnSpark {
@@ -89,6 +91,28 @@ class UnguardedRowsTest extends OnSpark {
         assertThat(ids(table)).contains(4);
     }
 
+    @ParameterizedTest
+    @KnownBug("spark-absence-by-an-outer-join")
+    @ValueSource(
+            strings = {
+                "id > (WITH mark AS (SELECT max(id) m FROM kept) SELECT m FROM mark)",
+                "id > (SELECT id FROM kept ORDER BY id DESC LIMIT 1)",
+                "id - (SELECT max(id) FROM kept) > 0",
+                "id IN (SELECT x.id FROM %s x JOIN (SELECT max(id) m FROM kept) ON x.id > m)",
+                "array_position((SELECT collect_list(id) FROM kept), id) = 0",
+                "EXISTS (SELECT count(*) FROM kept k WHERE k.id = t.id HAVING count(*) = 0)",
+                "id IN (SELECT id FROM (SELECT id FROM %s UNION ALL SELECT id FROM kept) GROUP BY id HAVING count(*) = 1)"
+            })
+    void absenceInOtherWordsLosesNoAppend(String condition) throws Exception {
+        String table = newTable();
+        spark.table(table).localCheckpoint().createOrReplaceTempView("kept");
+
+        appendOutside(table, 8, "d");
+        runUnlessItConflicts("DELETE FROM " + table + " t WHERE " + condition.formatted(table));
+
+        assertThat(ids(table)).contains(8);
+    }
+
     private static void runUnlessItConflicts(String statement) {
         try {
             sql(statement);
@@ -101,15 +125,9 @@ class UnguardedRowsTest extends OnSpark {
 
     @Test
     @KnownBug(BUG)
-    void aBroadcastWithoutAdaptiveExecutionNeverLeavesAKeyTwice() throws Exception {
+    void anAppendFromABroadcastBehindAnRddNeverLeavesAKeyTwice() throws Exception {
         String table = newTable();
-        spark.conf().set("spark.sql.adaptive.enabled", false);
-        Dataset<Row> loser;
-        try {
-            loser = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(9, table));
-        } finally {
-            spark.conf().unset("spark.sql.adaptive.enabled");
-        }
+        Dataset<Row> loser = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(9, table));
 
         mergeOutside(table, 9, "z");
 

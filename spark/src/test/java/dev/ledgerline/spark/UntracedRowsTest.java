@@ -9,10 +9,12 @@ import static dev.ledgerline.spark.UnguardedRowsTest.absentKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.execution.SQLExecution;
@@ -157,17 +159,28 @@ class UntracedRowsTest extends OnSpark {
     }
 
     @Test
-    void anAppendFromABroadcastBehindAnRddNeverLeavesAKeyTwice() throws Exception {
-        String table = newTable();
-        Dataset<Row> loser = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(9, table));
+    void aFrameThatIsNoLongerCachedIsLetGo() {
+        WeakReference<?> rows = rowsOfAJoinThatWasCached(newTable());
 
-        mergeOutside(table, 9, "z");
+        for (int round = 0; round < 100 && rows.get() != null; round++) {
+            // Spark's listeners hold on to the latest queries.
+            spark.range(1).count();
+            System.gc();
+        }
 
-        assertConflict(() -> loser.write().insertInto(table));
+        assertThat(rows.get()).isNull();
+    }
+
+    private static WeakReference<?> rowsOfAJoinThatWasCached(String table) {
+        Dataset<Row> local = spark.createDataset(List.of(1, 3), Encoders.INT()).toDF("id");
+        Dataset<Row> joined = local.join(spark.table(table), "id").persist();
+        joined.unpersist(true);
+        return new WeakReference<>(
+                local.queryExecution().analyzed().collectLeaves().head());
     }
 
     @Test
-    void suchAnAppendPassesOtherAppendsAndItsOwnDelete() throws Exception {
+    void anAppendFromABroadcastPassesOtherAppendsAndItsOwnDelete() throws Exception {
         String table = newTable();
         Dataset<Row> rows = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(9, table));
         appendOutside(table, 4, "d");
