@@ -143,6 +143,9 @@ final class EndReader {
         }
         if (!storage.store().isRemote() && known.exists()) {
             continuity.checkRestored(known, surveys || followed == null);
+        } else if (known.exists() && followed != null && isTakenOver(known, followed)) {
+            // Most fences may follow any version, so they do not show that the slots before them were undone.
+            continuity.checkRestored(known, true);
         }
         requireSameLog(known);
         TableState end = followed == null ? history.newest(known.upkeep().damaged(), Set.of()) : followed;
@@ -150,6 +153,10 @@ final class EndReader {
             throw CorruptException.missing(Log.nameOf(end.slot() + 1));
         }
         return end;
+    }
+
+    private static boolean isTakenOver(TableState known, TableState later) {
+        return later.slot() > known.slot() && !Objects.equals(later.sequencer(), known.sequencer());
     }
 
     private void requireSameLog(TableState known) {

@@ -323,6 +323,23 @@ class CopiedFolderTest {
         cluster.start("b").append(1);
     }
 
+    @Test
+    void aFollowerBuildsOnNoUndoneVersionBehindTheFencesOfARestartedSequencer() {
+        sequencerOfUndoneCommits(true);
+        Node follower = cluster.startRemote("b");
+        assertThat(follower.version()).isEqualTo(13);
+        List<String> log = cluster.objects("log/");
+        cluster.store.objects().delete(log.subList(log.size() - 3, log.size()));
+        Table restarted = cluster.startRemote("a").table();
+        restarted.router().takeOver(restarted.log().current());
+
+        assertRefused(ErrorCode.BUSY, follower::version);
+
+        follower.assertCurrent();
+        follower.append(1);
+        cluster.assertDurable();
+    }
+
     /** Returns the root's slot. The backup goes on for four commits behind it. */
     private long copyOnlyARoot() {
         copyUpTo(slots.size());
