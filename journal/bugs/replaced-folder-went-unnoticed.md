@@ -23,7 +23,8 @@ A restore in place, as by `rsync -a --delete`, keeps the folder and slot 0, and 
 before its own, ahead of the create, and looks for it again before it answers. If that is absent above the floor, the term ends, and writes get
 `corrupt` until the slot is back or the coordinator is restarted. It does not start afresh by itself, because a lost slot looks the same, and
 would then be forgotten in silence. If another slot has the place, or the log's end is younger than the known state, it does. Takeovers
-make the same check, and in a directory so do roots and probes.
+make the same check, and in a directory so do roots and probes. On S3 a probe makes it when it finds a new sequencer: an independent test showed that a
+follower otherwise passed from undone slots to the fences of a restarted coordinator, and then acknowledged commits that left the table `corrupt`.
 
 **Test.** `ReplacedFolderTest`, in a real directory, and `CopiedFolderTest`. The script that first showed the bug takes that one `busy` for a
 failure, so a copy of it asks a second time.
@@ -31,7 +32,7 @@ failure, so a copy of it asks a second time.
 **Cost.** Three `stat` calls for each probe and five for each slot, not timed. After a `chown` or the like, also a read of the last slot, until
 the table is next loaded. A file system that gives a folder a new inode or device number, as a new mount can, costs one such refusal a table.
 The check for a restore in place reads each slot once more in a directory, and adds an `open` to each probe. On S3 it adds a HEAD beside the
-marker's GET, and a GET before the first slot after a second's pause. A sequencer whose last slot is lost stops, where it used to go on and might
+marker's GET, and a GET before the first slot after a second's pause and at each change of sequencer. A sequencer whose last slot is lost stops, where it used to go on and might
 have got a checkpoint past the hole.
 
 **Tried and failed.** The date of slot 0 alone, with the last slot compared to a cached one: hard links share the date, and a miss of the cache

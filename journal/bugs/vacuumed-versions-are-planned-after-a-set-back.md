@@ -10,12 +10,22 @@ Open, but reported by `verify --data`. Breaks R5.
 
 **Fix, in part.** `verify --data`, the last step of a restore from a backup, walks the retained commits from the newest back and looks for each file that they removed (`OlderFiles`).
 It names the newest version that lacks one, and the retention that makes it expire. The status stays 0, or it would be 1 for a whole retention after a lost file's entry was rightly removed.
-It passes over the removals of an import, which include files that no version listed. A folder that is out of reach, such as the retired root of an import, is reported in the same way; at first that failed the command. Until the operator acts, such a version is still planned.
+It passes over the removals of an import, which include files that no version listed, and so misses a file that a catch-up removed and Delta then vacuumed. A folder that is out of reach, such as the retired root of an import, is reported in the same way; at first that failed the command. Until the operator acts, such a version is still planned.
+
+**Why no whole fix is possible in this format.** A set-back takes away all that was written after the point, so the only evidence that vacuum can leave is the absence
+of an object from before it. There are three kinds:
+
+- The data files. A table whose files lie elsewhere, and which was emptied, has the same log and the same empty folder as one that was emptied, vacuumed and set back
+  ([the same pair](emptied-table-of-files-elsewhere.md) limits `restore`). One must be planned and the other refused.
+- Slots, roots and runs. The point's newest version may need them, and their absence within the retention must mean `corrupt`, or lost data would pass for expired.
+- A witness, written with each removal and deleted by vacuum. No stored table has them, so the log would have to say from when on their absence counts. That is a new format.
+
+`verify` does not expire such versions itself: that cannot be undone, and one mistyped entry would end all versions before its removal. The steps that it names do it for good.
 
 **Considered, and not built.** Plans could look for one removed file and answer `version_expired` without it. But the store is then the same as after a mistyped or lost entry was removed,
 whose versions must stay readable, and one look misses a vacuum that was cut short. Looking for every planned file costs a request each in every read of an older version.
 Letting a longer retention expire the version of an open merge would break merges in tables that were never set back.
 
-**Test.** `CommandsTest.verifyNamesARetainedVersionThatLacksAFile`. `LongerRetentionTest.aMergeThatWasOpenAtThePointRevivesNoVacuumedVersion` is expected to fail.
+**Test.** `CommandsTest.verifyNamesARetainedVersionThatLacksAFile`. `LongerRetentionTest.theStepsThatVerifyNamesExpireSuchVersionsForGood`. `LongerRetentionTest.aMergeThatWasOpenAtThePointRevivesNoVacuumedVersion` is expected to fail.
 
 **Cost.** In `verify --data`, a request for each retained commit that removes files, and one to the store for each removed file. Not timed.

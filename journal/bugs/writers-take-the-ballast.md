@@ -14,5 +14,7 @@ Between the two, a writer can store a data file, which it does by itself and wit
 
 **Considered.** Refusing commits while the ballast is absent stops no data file, and those are what fills a store. Any failure of the store during a vacuum releases the ballast,
 so it would also stop commits on stores that are not full.
+In a directory that does not copy on write, the ballast's own blocks could be overwritten and linked as the claim, so the argument above holds only for the store's present calls.
+That was not built: it helps neither S3 nor ZFS or Btrfs, and it would change how the sequencer writes slots, perhaps in another process than vacuum's.
 
 **Test.** `FullStoreTest.aWriterLeavesTheRoomThatTheBallastHasMade`, expected to fail.
