@@ -23,13 +23,13 @@ import org.junit.jupiter.api.Test;
 class WriteAcrossABackupTest extends OnSpark {
     @Test
     void filesThatWentWithAReplacedFolderAreNotCommitted() throws Exception {
-        sql("CREATE TABLE ledger.replaced AS SELECT 1L id");
-        Path folder = Path.of(client.table("replaced").describe().location());
+        sql("CREATE TABLE ledger.swapped_for_backup AS SELECT 1L id");
+        Path folder = Path.of(client.table("swapped_for_backup").describe().location());
         Path backup = FOLDER.resolve("replaced-backup");
         FileUtils.copyDirectory(folder.toFile(), backup.toFile());
         TableCatalog catalog =
                 (TableCatalog) spark.sessionState().catalogManager().catalog("ledger");
-        LedgerlineTable table = (LedgerlineTable) catalog.loadTable(Identifier.of(new String[0], "replaced"));
+        LedgerlineTable table = (LedgerlineTable) catalog.loadTable(Identifier.of(new String[0], "swapped_for_backup"));
         LogicalWriteInfo info = new LogicalWriteInfoImpl(
                 "query",
                 StructType.fromDDL("id BIGINT"),
@@ -43,7 +43,7 @@ class WriteAcrossABackupTest extends OnSpark {
         FileUtils.moveDirectory(backup.toFile(), folder.toFile());
 
         assertThatThrownBy(() -> job.commit(results)).hasMessageContaining("was replaced");
-        assertThat(number("SELECT sum(id) FROM ledger.replaced")).isOne();
+        assertThat(number("SELECT sum(id) FROM ledger.swapped_for_backup")).isOne();
     }
 
     private static WriterCommitMessage oneRowOf(BatchWrite job) throws IOException {
