@@ -6,10 +6,10 @@ promises in that list.
 
 ## What the fixes cost together
 
-[Performance](../../docs/performance.md#the-main-job) has the main job before and after, at `593a19e4`. A median commit takes 11.1 ms against 6.7, probably
-because of the [look after each slot](holes-that-are-seen-late.md); the other times overlap. At `392b746d` it took 5.8 against 5.3. The
-comparison at `1e2e2ef4` had medians that were 6 to 16% slower and a commit p99 of 58 ms against 36, with the busier host on the other side.
-That job has one coordinator and a directory. No fix was timed alone, and followers, S3 and the later fixes were not timed.
+[Performance](../../docs/performance.md#the-main-job) has the main job before and after, at `38260b00`. A median commit takes 10.1 ms against 4.5, and a median
+small plan 19.9 against 14.9, probably because of the [listings behind each slot and before each read](holes-that-are-seen-late.md). The other ranges overlap.
+Before the second of those listings, at `593a19e4`, commits took 11.1 against 6.7 and plans overlapped. Before the first, at `392b746d`, commits took 5.8 against 5.3.
+That job has one coordinator and a directory. No fix was timed alone, and followers, S3 and the few later fixes were not timed.
 
 Single runs on a busy machine: vacuum of 2,500 files in a versioned MinIO bucket took 12.7 s instead of 2.6 s. On a MinIO that answers in 0.3 to 0.6 s,
 commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](half-sent-slot-locks-minio.md).
@@ -28,7 +28,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | 12 | Spreadsheet dates: refused where the column's name tells. A repeated hour: the Delta log holds no offset. Later columns in Iceberg: fixed |
 | 16, uncounted heap | Fixed, except for the rows that a round of vacuum or the check of a merge's results has found: at most two bytes a path while that step runs, by reading |
 | 18, 26 | Not reproduced |
-| 19, a worker ends without a message | [Seen once more](failover-on-busy-coordinators.md), while it was paused. The cause is not known. The check's message also stood for a failed `kill`, and now tells the two apart |
+| 19, a worker ends without a message | [Seen once more](failover-on-busy-coordinators.md), while it was paused. The cause is not known. A worker survived 14 pauses, but SIGHUP ends it without a word, which would fit. The check's message also stood for a failed `kill`, and now tells the two apart |
 | 20, 21 | Not reproduced, but tried only on 800,000 files, at 256 MiB with a spill cap of 64 MiB |
 | 22, a fault during a takeover | Fixed: 2.4 to 2.6 s in three runs |
 | 23, starved or cold coordinators | Open. Seven causes are gone |
@@ -44,7 +44,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | --- | --- |
 | A lost delete of a marker; names that overflow a decoder elsewhere; a checked exception in a task's result; another thread's redirect; an ended merge's key after the upgrade; a damaged claim; splits after eight breaks | Fixed |
 | A false `numRecords` with a deletion vector; bounds of 0.0 to -0.0; 16-byte binary strings; a reused physical name | Fixed |
-| A folder that is copied into a running store | Partly fixed. Open if the checkpoints arrive before the log, or if the copy stalls, which cannot be told from a restore |
+| A folder that is copied into a running store | Partly fixed. Open if the copy stalls, which cannot be told from a restore |
 | A null list of structs in PyIceberg; NaN and -0.0 in Iceberg on Spark | The same happens on their own tables |
 | Two bodies mixed under cut requests; TLS under faults; failover with 400 tables; restores that race row commands; damage to a large table; a full MinIO; an export in several parts | Tried, and held |
 | An open merge's tasks after the upgrade | Not reproduced |
@@ -56,8 +56,11 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | A deaf follower of two made the sequencer resign, for 2.4 s | As designed, by reading: it cannot tell whose fault that is |
 | Repairs of a tombstone stalled commits, and could delete both copies | [Fixed](two-repairs-deleted-both-copies.md) |
 | PyIceberg fails on a file with an extra column; a valid `INT96` file with a page of 18 MB is refused at 256 MiB | Reproduced, and open |
-| Beside 30 slow tables, a healthy table's feed was up to 6.5 s late. Under faults on an overloaded machine, a `vacuum` ended in `conflict`. Spark's `mergeInto(…).withSchemaEvolution()` from its own target failed with `COLUMNS_MISMATCH`, writing nothing | Each seen once, and not looked into |
-| Four admin tokens of 2,100 characters slowed each commit to 0.3 s. Polars' false null counts get a sound all-null partition refused | Seen, and not looked into |
+| Under faults, a `vacuum` ended in `conflict` | [One cause](vacuum-ahead-of-its-sequencer.md) is fixed. That it was the one seen is not proven |
+| Beside 30 slow tables, a healthy table's feed was up to 6.5 s late. With `readSideCharPadding=false`, Spark's `DELETE` and `SELECT` picked different rows of a `CHAR` column. A new table of one column skipped, with a warning, a row that equalled its quoted header | Each seen once, and not looked into |
+| `append` refuses `query`'s CSV if a first cell starts with U+FEFF. The Java client goes on repeating for a minute after its key has expired. A slow copy in name order gets `corrupt`, not `busy`, until its log arrives. `verify --data` misses an older version whose lost file a Delta catch-up removed | Seen, and not fixed. None has a test |
+| A restore's look for its files would take about 20 minutes for 2M files on a distant store. On NFS, a backup may get the inode of the folder that it replaces. Without bounds, a false null count can confirm a null partition value that was wrongly committed | By reading, and not tried |
+| Long admin tokens; Polars' false null counts; `withSchemaEvolution()` from the target | Fixed |
 | The outside check lets an outage, a hung command or an unexplained conflict pass, and tolerates twice the retention | [Mended](checks-that-let-a-broken-promise-pass.md), except that the build does not judge the 3 s |
 
 ## Open, wholly or in part
@@ -73,7 +76,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A copy that was held up past `keyRetention` was applied twice](copy-older-than-its-key.md) | record/07 |
 | [A Spark MERGE or DELETE from a checkpoint of its target deleted later appends](spark-checkpoint-merge-deleted-appends.md) |  |
 | [A Spark UPDATE or DELETE failed on an aggregate that is correlated by an inequality](spark-aggregate-correlated-by-an-inequality.md) |  |
-| [A Spark statement that finds absent rows by an outer join with a checkpoint reaches later appends](spark-absence-by-an-outer-join.md) |  |
+| [A Spark statement that finds what a checkpoint lacks can reach later appends](spark-absence-by-an-outer-join.md) |  |
 | [A `write` token can have any file in a table's folder deleted](write-token-can-have-files-deleted.md) |  |
 | [A backup that replaced a served table's folder got commits behind a hole](replaced-folder-went-unnoticed.md) |  |
 | [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md) |  |
@@ -81,25 +84,31 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A table's folder that is copied into a running store can be taken over half copied](half-copied-folder.md) |  |
 | [A writer can take the room that a full store's ballast has made](writers-take-the-ballast.md) |  |
 | [After a set-back, versions whose files vacuum took are still planned](vacuumed-versions-are-planned-after-a-set-back.md) |  |
-| [An I/O error on slot 0 stopped the table](unreadable-first-slot.md) |  |
-| [CSV with a quoted header, bare numbers and a blank line was refused](quoted-header-above-bare-numbers.md) |  |
 | [Cleanup can reach the next table if a dropped table's folder is removed](cleanup-in-a-folder-that-is-being-removed.md) |  |
 | [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md) |  |
 | [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md) |  |
 | [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md) |  |
 | [PyIceberg fails on a file with a column that the table lacks](pyiceberg-extra-column.md) |  |
 | [PyIceberg reads a null list of structs as an empty one](pyiceberg-null-lists.md) |  |
-| [Roots that a successor owed were left out](roots-owed-by-a-successor.md) |  |
 | [Some stale Spark rows still pass for new ones](spark-stale-rows-that-pass-for-new.md) |  |
 | [Spark's `catalog.listTables` fails on a Ledgerline catalog](spark-catalog-lists-no-tables.md) |  |
 | [Two kinds of hole in the log were seen too late](holes-that-are-seen-late.md) |  |
-| [Two stray quotes in a file of tabs can join rows](stray-quotes-between-tabs.md) |  |
 | [With one clock, a wrong one ends retention early](only-clock-is-wrong.md) |  |
+| [A row of only nulls does not come back from CSV](csv-row-of-nulls-is-skipped.md) |  |
+| [An emptied table whose files lie elsewhere cannot be restored after a takeover](emptied-table-of-files-elsewhere.md) |  |
+| [A Spark MERGE, UPDATE or DELETE fails if its condition names `_file`](spark-file-column-in-a-condition.md) |  |
+| [A Spark MERGE added its columns and then failed, if its source was a frame of the target](spark-schema-evolution-from-its-target.md) |  |
+| [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md) |  |
+| [A write that spanned a folder's replacement was confirmed without its files](write-across-a-replaced-folder.md) |  |
 
 ## Fixed
 
 | Bug | Listed as |
 | --- | --- |
+| [An I/O error on slot 0 stopped the table](unreadable-first-slot.md) |  |
+| [A quoted header above bare numbers had two writers](quoted-header-above-bare-numbers.md) |  |
+| [Roots that a successor owed were left out](roots-owed-by-a-successor.md) |  |
+| [Two stray quotes in a file of tabs could join rows](stray-quotes-between-tabs.md) |  |
 | [A source that threw a checked exception had a part committed](source-exception-committed-a-part.md) | clients/01 |
 | [The client said "nothing was written" without a coordinator's word](client-ended-doubt-without-an-answer.md) | clients/02, leads-store/09, leads-store/01 |
 | [A Spark MERGE inserted keys that the table had](spark-merge-ran-its-source-twice.md) | clients/03 |
@@ -253,7 +262,6 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A reader by position swapped columns if its catalog claimed the name mapping](iceberg-name-mapping-header.md) |  |
 | [A requested checkpoint failed for a fault that was over](checkpoint-reported-an-older-failure.md) |  |
 | [A root that carried its unfolded runs was passed over in a fall-back](root-with-inline-runs-was-passed-over.md) |  |
-| [A row of only nulls does not come back from CSV](csv-row-of-nulls-is-skipped.md) |  |
 | [A slot that a file server took back could be served](slot-taken-back-by-file-server.md) |  |
 | [A split stopped resuming after eight breaks](split-stopped-resuming.md) |  |
 | [A spreadsheet's shortened numbers and counts of days were taken as they came](spreadsheet-numbers.md) |  |
@@ -332,3 +340,16 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [`verify` passed a damaged second copy of a tombstone or claim](verify-passed-a-damaged-second-copy.md) |  |
 | [`verify` said sound over lost slots within the retention](lost-first-slots-passed-for-expired.md) |  |
 | [verify --data passed unreadable and falsely described files](verify-data-passes-bad-files.md) |  |
+| [False null counts from Polars made values null](false-null-counts-from-polars.md) |  |
+| [PyIceberg's `IS NULL` lost the rows of a categorical column](is-null-misses-categorical-rows.md) |  |
+| [With a `keyRetention` under 2 s, a commit that was sent once landed twice](keys-forgotten-within-two-seconds.md) |  |
+| [A line of spaces in a CSV file of one column became a row](line-of-spaces-became-a-null.md) |  |
+| [Long admin tokens made every passed-on commit a takeover](long-admin-tokens-moved-tables.md) |  |
+| [With a slow clock at the sequencer, one keyed drop dropped two tables](slow-sequencer-let-an-old-drop-land.md) |  |
+| [A writer whose clock was a day slow had its new files vacuumed](slow-writer-lost-its-new-files.md) |  |
+| [Upserts in Spark's `foreachBatch` were refused after any append](spark-batch-upserts-were-refused.md) |  |
+| [Unpersisted frames filled Spark's driver](spark-cached-plans-filled-the-driver.md) |  |
+| [A Spark statement that looked rows up in a checkpoint skipped an appended match](spark-guessed-absence-skipped-rows.md) |  |
+| [A Spark statement from a checkpoint missed rows that its own job had just written](spark-moved-rewrite-missed-own-rows.md) |  |
+| [A write without a key, sent once, landed twice](unkeyed-write-outlived-its-minted-key.md) |  |
+| [A vacuum ended in `conflict` if its coordinator's clock was ahead](vacuum-ahead-of-its-sequencer.md) |  |

@@ -46,4 +46,5 @@ But it makes [failover on busy coordinators](failover-on-busy-coordinators.md) w
 | Longest wait | 33 s | 49 s |
 | Peak memory | 239 MiB | 244 MiB |
 
-Both checks were starved, so they say little about a quiet machine, where this was not tried. Nor was it shown that 400 bytes and their head fit in one packet.
+Both checks were starved. So they were repeated with seed 91002 and 170 s, one after the other, on 20 cores of a machine with a load average of 35 to 45.
+In parts, three waits passed 3 s, the longest with 5.2 s, under plain pauses and cuts. With one PUT the longest was 2.2 s. That is one run each. Nor was it shown that 400 bytes and their head fit in one packet.
