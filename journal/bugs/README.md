@@ -58,7 +58,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | PyIceberg fails on a file with an extra column; a valid `INT96` file with a page of 18 MB is refused at 256 MiB | Reproduced, and open |
 | Under faults, a `vacuum` ended in `conflict` | [One cause](vacuum-ahead-of-its-sequencer.md) is fixed. That it was the one seen is not proven |
 | Beside 30 slow tables, a healthy table's feed was up to 6.5 s late. With `readSideCharPadding=false`, Spark's `DELETE` and `SELECT` picked different rows of a `CHAR` column. A new table of one column skipped, with a warning, a row that equalled its quoted header | Each seen once, and not looked into |
-| `append` refuses `query`'s CSV if a first cell starts with U+FEFF. The Java client goes on repeating for a minute after its key has expired. A slow copy in name order gets `corrupt`, not `busy`, until its log arrives. `verify --data` misses an older version whose lost file a Delta catch-up removed | Seen, and not fixed. None has a test |
+| `append` refuses `query`'s CSV if a first cell starts with U+FEFF. The Java client goes on repeating for a minute after its key has expired. A slow copy in name order gets `corrupt`, not `busy`, until its log arrives | Seen, and not fixed. None has a test |
 | A restore's look for its files would take about 20 minutes for 2M files on a distant store. On NFS, a backup may get the inode of the folder that it replaces. Without bounds, a false null count can confirm a null partition value that was wrongly committed | By reading, and not tried |
 | Long admin tokens; Polars' false null counts; `withSchemaEvolution()` from the target | Fixed |
 | The outside check lets an outage, a hung command or an unexplained conflict pass, and tolerates twice the retention | [Mended](checks-that-let-a-broken-promise-pass.md), except that the build does not judge the 3 s |
@@ -100,6 +100,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A Spark MERGE added its columns and then failed, if its source was a frame of the target](spark-schema-evolution-from-its-target.md) |  |
 | [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md) |  |
 | [A write that spanned a folder's replacement was confirmed without its files](write-across-a-replaced-folder.md) |  |
+| [Roots that a successor owed were left out](roots-owed-by-a-successor.md) |  |
 
 ## Fixed
 
@@ -107,7 +108,6 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | --- | --- |
 | [An I/O error on slot 0 stopped the table](unreadable-first-slot.md) |  |
 | [A quoted header above bare numbers had two writers](quoted-header-above-bare-numbers.md) |  |
-| [Roots that a successor owed were left out](roots-owed-by-a-successor.md) |  |
 | [Two stray quotes in a file of tabs could join rows](stray-quotes-between-tabs.md) |  |
 | [A source that threw a checked exception had a part committed](source-exception-committed-a-part.md) | clients/01 |
 | [The client said "nothing was written" without a coordinator's word](client-ended-doubt-without-an-answer.md) | clients/02, leads-store/09, leads-store/01 |

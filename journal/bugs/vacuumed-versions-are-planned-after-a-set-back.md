@@ -10,7 +10,7 @@ Open, but reported by `verify --data`. Breaks R5.
 
 **Fix, in part.** `verify --data`, the last step of a restore from a backup, walks the retained commits from the newest back and looks for each file that they removed (`OlderFiles`).
 It names the newest version that lacks one, and the retention that makes it expire. The status stays 0, or it would be 1 for a whole retention after a lost file's entry was rightly removed.
-It passes over the removals of an import, which include files that no version listed, and so misses a file that a catch-up removed and Delta then vacuumed. A folder that is out of reach, such as the retired root of an import, is reported in the same way; at first that failed the command. Until the operator acts, such a version is still planned.
+It passes over the removals of an import, which include files that no version listed, and so misses a file that a catch-up removed and Delta then vacuumed (`CommandsTest.verifyNamesAVersionWhoseLostFileAnImportRemoved` is expected to fail). A folder that is out of reach, such as the retired root of an import, is reported in the same way; at first that failed the command. Until the operator acts, such a version is still planned.
 
 **Why no whole fix is possible in this format.** A set-back takes away all that was written after the point, so the only evidence that vacuum can leave is the absence
 of an object from before it. There are three kinds:

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.LedgerlineClient;
@@ -245,6 +246,14 @@ class CommandsTest {
 
         assertThat(product.output("verify", imported, "--data"))
                 .contains("Version 2 is sound", "Version 1 is still offered, but its files could not be looked for");
+    }
+
+    @Test
+    @KnownBug("vacuumed-versions-are-planned-after-a-set-back")
+    void verifyNamesAVersionWhoseLostFileAnImportRemoved() throws IOException {
+        commit(REMOVE_LIGHT, "--operation", "import");
+
+        assertThat(product.run("verify", table, "--data").out()).contains("Version 1 is still offered");
     }
 
     @Test
