@@ -59,6 +59,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | Under faults, a `vacuum` ended in `conflict` | [One cause](vacuum-ahead-of-its-sequencer.md) is fixed. That it was the one seen is not proven |
 | Beside 30 slow tables, a healthy table's feed was up to 6.5 s late. With `readSideCharPadding=false`, Spark's `DELETE` and `SELECT` picked different rows of a `CHAR` column. A new table of one column skipped, with a warning, a row that equalled its quoted header | Each seen once, and not looked into |
 | `append` refuses `query`'s CSV if a first cell starts with U+FEFF. The Java client goes on repeating for a minute after its key has expired. A slow copy in name order gets `corrupt`, not `busy`, until its log arrives | Seen, and not fixed. None has a test |
+| While its roots could not be written, a sequencer stored about 3 GiB of unused runs in a minute, for a table of 160 MiB | Seen, and not fixed. No test |
 | A restore's look for its files would take about 20 minutes for 2M files on a distant store. On NFS, a backup may get the inode of the folder that it replaces. Without bounds, a false null count can confirm a null partition value that was wrongly committed | By reading, and not tried |
 | Long admin tokens; Polars' false null counts; `withSchemaEvolution()` from the target | Fixed |
 | The outside check lets an outage, a hung command or an unexplained conflict pass, and tolerates twice the retention | [Mended](checks-that-let-a-broken-promise-pass.md), except that the build does not judge the 3 s |

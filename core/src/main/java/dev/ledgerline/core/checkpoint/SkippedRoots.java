@@ -1,7 +1,6 @@
 package dev.ledgerline.core.checkpoint;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
@@ -28,25 +27,16 @@ final class SkippedRoots {
 
     private static final int PART_OF_MEMORY = 16;
 
-    /** Twice as many checkpoints as a sequencer lets fall behind. */
-    private static final int CHECKPOINTS_LOOKED_BACK = 128;
-
     private final TableLog table;
     private final Platform platform;
     private final Deque<Skipped> waiting = new ConcurrentLinkedDeque<>();
     private final AtomicInteger writers = new AtomicInteger();
-
-    /** The last term for which the store was asked what earlier sequencers still owed. */
-    private volatile long inheritedTerm = -1;
-
-    private volatile long nextLookNanos;
 
     private record Skipped(long createdSlot, long version, long notBeforeNanos) {}
 
     SkippedRoots(TableLog table) {
         this.table = table;
         this.platform = table.storage().platform();
-        this.nextLookNanos = platform.nanoTime();
     }
 
     /** For a state that was written as a root although earlier checkpoints were due. */
@@ -59,7 +49,6 @@ final class SkippedRoots {
 
     /** Returns whether there was one. One that fails is tried again later, and holds up no regular checkpoint. */
     boolean writeOldest() {
-        inherit(table.head().peek());
         Skipped next = waiting.poll();
         if (next == null) {
             return false;
@@ -78,29 +67,6 @@ final class SkippedRoots {
             return false;
         } finally {
             writers.decrementAndGet();
-        }
-    }
-
-    /** What a predecessor owed was only in its memory, so each term looks once for gaps among the newest roots. */
-    private void inherit(TableState head) {
-        Entry.Fence fence = head.sequencer();
-        if (fence == null
-                || fence.term() == inheritedTerm
-                || !head.exists()
-                || !waiting.isEmpty()
-                || platform.nanoTime() - nextLookNanos < 0) {
-            return;
-        }
-        long lookedBack = (long) CHECKPOINTS_LOOKED_BACK * head.definition().checkpointInterval();
-        long kept = Math.max(head.oldestVersion(), head.upkeep().cleanup().thinnedVersion());
-        try {
-            table.roots()
-                    .gapsFrom(Math.max(kept, head.upkeep().checkpointVersion() - lookedBack), head)
-                    .forEach(version -> waiting.add(new Skipped(head.createdSlot(), version, platform.nanoTime())));
-            inheritedTerm = fence.term();
-        } catch (LedgerlineException e) {
-            LOG.warn("The checkpoints of {} could not be listed, which is tried again: {}", table.name(), e.detail());
-            nextLookNanos = platform.nanoTime() + RETRY_AFTER.toNanos();
         }
     }
 

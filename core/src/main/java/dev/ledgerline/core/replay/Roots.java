@@ -20,8 +20,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,26 +141,6 @@ public final class Roots {
     /** The roots of {@code version} and all older ones, of earlier tables of this name too, newest first. */
     public Stream<RootName> atOrBefore(long createdSlot, long version) {
         return after(RootName.before(createdSlot, version), FIRST_PAGE);
-    }
-
-    /** The regular versions from {@code first} on that lack a root although a later one has one, oldest first. */
-    public List<Long> gapsFrom(long first, TableState head) {
-        int interval = head.definition().checkpointInterval();
-        long newest = head.upkeep().checkpointVersion();
-        List<Long> regular = LongStream.iterate(
-                        (Math.max(1, first) + interval - 1) / interval * interval,
-                        version -> version < newest,
-                        version -> version + interval)
-                .boxed()
-                .toList();
-        if (regular.isEmpty()) {
-            return regular;
-        }
-        Set<Long> stored = after(RootName.before(head.createdSlot(), newest), regular.size() + NEIGHBOURS_LISTED)
-                .takeWhile(root -> root.createdSlot() == head.createdSlot() && root.version() >= first)
-                .map(RootName::version)
-                .collect(Collectors.toSet());
-        return regular.stream().filter(version -> !stored.contains(version)).toList();
     }
 
     void noteNewest(TableState head) {

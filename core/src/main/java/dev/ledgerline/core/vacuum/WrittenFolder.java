@@ -37,11 +37,16 @@ public final class WrittenFolder {
 
     /** For each attempt to commit. */
     public void requireHolds(Paths written) {
-        require(written, ErrorCode.CONFLICT, "Nothing was written. Write the rows again.");
+        if (looksNew(true)) {
+            require(written, ErrorCode.CONFLICT, "Nothing was written. Write the rows again.");
+        }
     }
 
-    /** For a commit that has been confirmed, perhaps by the backup. */
+    /** For a commit that has been confirmed, perhaps by the backup. A failed look does not have it run again. */
     public void requireStillHolds(Paths written) {
+        if (!looksNew(false)) {
+            return;
+        }
         require(
                 written,
                 ErrorCode.OUTCOME_UNKNOWN,
@@ -51,9 +56,6 @@ public final class WrittenFolder {
 
     /** A new mount or owner also makes a folder look new, so its files decide. */
     private void require(Paths written, ErrorCode code, String remedy) {
-        if (!looksNew()) {
-            return;
-        }
         AtomicReference<@Nullable String> lacking = new AtomicReference<>();
         try {
             written.forEach(path -> {
@@ -76,13 +78,12 @@ public final class WrittenFolder {
         }
     }
 
-    /** A failed look is no evidence: the files were stored durably, and a failure would have a confirmed write run again. */
-    private boolean looksNew() {
+    private boolean looksNew(boolean ifUnknown) {
         try {
             return first != null && !first.equals(look());
         } catch (LedgerlineException e) {
             LOG.warn("The folder {} could not be looked at again: {}", folder.location(), e.detail());
-            return false;
+            return ifUnknown;
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.vacuum;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Store;
@@ -44,6 +45,18 @@ class WrittenFolderTest {
         failingCall = "folderIdentity";
 
         assertThatCode(() -> folder.requireStillHolds(paths::forEach)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void beforeTheCommitAFailedLookLetsTheFilesDecide() {
+        WrittenFolder folder = new WrittenFolder(store);
+        List<String> paths = stored();
+        failingCall = "folderIdentity";
+        folder.requireHolds(paths::forEach);
+
+        objects.delete(paths);
+
+        assertThatThrownBy(() -> folder.requireHolds(paths::forEach)).hasMessageContaining("lacks its file");
     }
 
     @Test
