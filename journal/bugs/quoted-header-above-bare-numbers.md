@@ -1,6 +1,6 @@
 # A quoted header above bare numbers had two writers
 
-Fixed. Caused by the fix for [csv-row-of-nulls-is-skipped](csv-row-of-nulls-is-skipped.md). Breaks W3 and W10.
+Fixed, except that one quoted value with a blank line is refused. Caused by the fix for [csv-row-of-nulls-is-skipped](csv-row-of-nulls-is-skipped.md). Breaks W3 and W10.
 
 **Found by** the independent test of that fix.
 
@@ -14,7 +14,8 @@ It falls if any row is quoted as `query` would not, or if no row shows text by i
 
 **Test.** In `QueryTest`: `norIsOneAmongTextsThatLookLikeOtherValues`, `norIsOneForColumnsOfNumbers`, `anotherWritersNumbersMayHaveBlankLinesForAnyColumn`, `anotherWritersEmptyRowsAreSkippedForColumnsOfOtherTypes` and `soMayAWriterThatQuotesOnlyNamesAndTextsAndItsFilesMayBeJoined`.
 
-**Cost.** A file of one column from a writer that quotes everything is refused if it has a blank line and only one row. One column of texts with a null still comes back only through JSON Lines.
+**Cost.** A file of one column from a writer that quotes everything is refused if it has a blank line and only one row: `QueryTest.soMayASingleQuotedNumber` is expected to fail.
+Those are the bytes that `query` prints for the text `1` and a null, so reading them would skip that null, which `norIsOneForColumnsOfNumbers` forbids. One column of texts with a null still comes back only through JSON Lines.
 For a column of another type, `query`'s null among such other spellings is skipped and counted.
 
 **Tried and failed.** Ignoring the table's types refused clean files. Telling the writers apart by them alone lost nulls for some tables and refused clean files for others.

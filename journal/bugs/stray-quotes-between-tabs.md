@@ -1,6 +1,6 @@
 # Two stray quotes in a file of tabs could join rows
 
-Fixed. Breaks W3.
+Fixed, except that a clean file with the same bytes is refused. Breaks W3.
 
 **Found by** the author, while [narrowing a guard](clean-text-files-refused.md).
 
@@ -9,10 +9,10 @@ So did two rows whose second starts with the closing value and is otherwise empt
 
 **Cause.** Those are the very bytes that a spreadsheet saves for one cell with indented lines, and that reading was taken.
 
-**Fix.** `StrayQuotes` refuses the file only where both readings hold: every line of every such cell is also a whole row, and neither a quoted header nor a doubled quote shows that the writer quotes. A frame of a Java stack trace is no row.
+**Fix.** `StrayQuotes` refuses the file only where both readings hold: every line of every such cell is also a whole row, and neither a quoted header nor a doubled quote shows that the writer quotes. A frame of a Java stack trace is no row, nor is one of JavaScript with its line and column in brackets.
 
-**Test.** In `WholeFileTest`: `strayQuotesInTheLastColumnJoinNoRows`, `aStackTraceBetweenTabsIsOneCell` and `aQuotedCellBetweenTabsMayHaveIndentedLines`.
+**Test.** In `WholeFileTest`: `strayQuotesInTheLastColumnJoinNoRows`, `aStackTraceBetweenTabsIsOneCell`, `soIsOneOfJavaScript` and `aQuotedCellBetweenTabsMayHaveIndentedLines`.
 
-**Cost.** A file of two columns is refused if each later line of each of its cells is indented by exactly one tab, as in a letter. It needs commas or JSON.
+**Cost.** A file of two columns is refused if each later line of each of its cells is indented by exactly one tab, as in a letter. It needs commas or JSON: `WholeFileTest.soIsALetter` is expected to fail.
 
 **Tried and failed.** Refusing every indented cell refused clean exports, such as a letter or a stack trace in the last column.

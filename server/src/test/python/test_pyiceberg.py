@@ -375,6 +375,13 @@ class PyIcebergTest(unittest.TestCase):
                 else:
                     self.assertRaisesRegex(BadRequestError, "'port' as a categorical", scan.to_arrow)
 
+    @unittest.expectedFailure  # journal/bugs/pyiceberg-like-on-categoricals.md
+    def test_like_finds_the_rows_of_a_categorical_column(self) -> None:
+        table = Fixture({"port": "string"}, [])
+        table.add(pa.table({"port": pa.array(["Hull", "Leith"]).dictionary_encode()}))
+
+        self.assertEqual(table.load().scan("port LIKE 'H%'").to_arrow()["port"].to_pylist(), ["Hull"])
+
     def test_a_sound_enum_of_nulls_is_served_in_a_struct_and_in_any_compression(self) -> None:
         struct = {"type": "struct", "fields": [{"name": "port", "type": "string"}, {"name": "n", "type": "long"}]}
         rows = pl.select(c=pl.struct(port=pl.lit(None, pl.Enum(["x"])), n=pl.int_range(5)))

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
@@ -374,6 +375,27 @@ class LogReplayTest {
         assertThat(workspace.files().get("own").at("/stats/nullCount/n").asInt())
                 .isEqualTo(2);
         assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("commits of its own");
+    }
+
+    @Test
+    void mendingDropsACountOfOnlyNullsThatTheColumnsOwnBoundsContradict() throws IOException {
+        String stats = "{'numRecords':2,'nullCount':{'n':%d,'m':%d},'%s':{'n':7}}".replace("'", "\\'");
+        String add = "{'add':{'path':'%s','size':1,'stats':'" + stats + "'}}";
+        commit(1, METADATA.replace("}]", "},{'name':'m','type':'long'}]".replace("'", "\\'")));
+        commit(
+                2,
+                add.formatted("low", 2, 1, "minValues"),
+                add.formatted("high", 2, 1, "maxValues"),
+                add.formatted("sound", 1, 2, "minValues"));
+        workspace.importFrom(source);
+        JsonNode sound = workspace.files().get("sound").get("stats");
+
+        workspace.mendStatistics(source);
+
+        for (String path : List.of("low", "high")) {
+            assertThat(workspace.files().get(path).at("/stats/nullCount")).hasToString("{\"m\":1}");
+        }
+        assertThat(workspace.files().get("sound").get("stats")).isEqualTo(sound);
     }
 
     @Test

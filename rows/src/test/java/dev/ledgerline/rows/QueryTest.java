@@ -2,6 +2,7 @@ package dev.ledgerline.rows;
 
 import static dev.ledgerline.rows.Schemas.table;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
@@ -317,6 +318,14 @@ class QueryTest {
 
             assertThat(cluster.append(name, lines.replace('/', '\n')).rows()).isEqualTo(2);
         }
+    }
+
+    @Test
+    @KnownBug("quoted-header-above-bare-numbers")
+    void soMayASingleQuotedNumber() {
+        cluster.client.create("single", table("id long"));
+
+        assertThatCode(() -> cluster.append("single", "\"id\"\n\"1\"\n\n")).doesNotThrowAnyException();
     }
 
     @Test

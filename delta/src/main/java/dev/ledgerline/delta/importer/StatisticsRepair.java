@@ -7,6 +7,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
+import dev.ledgerline.core.run.Contradictions;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.sort.Change;
@@ -20,8 +21,8 @@ import dev.ledgerline.delta.log.LiveFiles;
 import dev.ledgerline.delta.log.Workers;
 
 /**
- * Commits a table's imported files again, with only those of their statistics that an import would keep now. It does
- * not need the Delta log, which may have moved on.
+ * Commits a table's imported files again, with only those of their statistics that an import would keep now, and
+ * that agree with each other. It does not need the Delta log, which may have moved on.
  */
 public final class StatisticsRepair {
     private StatisticsRepair() {}
@@ -57,6 +58,7 @@ public final class StatisticsRepair {
         try (ChangeBuilder change = table.newChange(ActionSchema.ofImportedFiles(view.definition()))) {
             for (MaskedRun run : view.files()) {
                 live.forEachBatch(run, 0, run.run().rows(), files -> {
+                    Contradictions.removeFrom(files);
                     for (int row = 0; row < files.rows(); row++) {
                         long flags = files.flags().get(row);
                         if ((flags & RowBatch.EXTERNAL) != 0

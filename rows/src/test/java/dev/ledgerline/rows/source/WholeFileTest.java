@@ -5,8 +5,10 @@ import static dev.ledgerline.rows.Schemas.table;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
@@ -139,9 +141,27 @@ class WholeFileTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"Object.run (a.js:1:2)", "new Job (/app/my jobs/a.js:10:22)"})
+    void soIsOneOfJavaScript(String frame) throws IOException {
+        Path file = file("a→b~1→\"Error~→at " + frame + "\"~2→ok");
+
+        assertThat(read("a long; b string", file, TextOptions.DEFAULTS)).hasSize(2);
+    }
+
+    @Test
+    @KnownBug("stray-quotes-between-tabs")
+    void soIsALetter() throws IOException {
+        Path file = file("a→b~1→\"Dear Sir,~→thanks\"~2→ok");
+
+        assertThatCode(() -> read("a long; b string", file, TextOptions.DEFAULTS))
+                .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "a→b~1→\"Big~→nut~→7\"",
+                "a→b~1→\"Big~→at home (10:30) 7\"",
                 "a→b~1→\"Dear Sir,~→thanks\"",
                 "a→b~1→\"Big~~→7\"~2→5\" nut~3→\"Ann\"",
                 "a→b~1→\"Big~7\"→",
