@@ -2,15 +2,19 @@ package dev.ledgerline.spark;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.AttributeSet;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.If;
+import org.apache.spark.sql.catalyst.expressions.InSubquery;
 import org.apache.spark.sql.catalyst.expressions.IsNull;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
@@ -19,6 +23,7 @@ import org.apache.spark.sql.catalyst.optimizer.EliminateOuterJoin;
 import org.apache.spark.sql.catalyst.plans.FullOuter$;
 import org.apache.spark.sql.catalyst.plans.LeftAnti$;
 import org.apache.spark.sql.catalyst.plans.LeftOuter$;
+import org.apache.spark.sql.catalyst.plans.LeftSemi$;
 import org.apache.spark.sql.catalyst.plans.RightOuter$;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
@@ -34,6 +39,7 @@ import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.connector.write.RowLevelOperation.Command;
 import org.apache.spark.sql.connector.write.RowLevelOperationTable;
+import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +122,13 @@ final class Absence {
 
     /** Among those that its source or a subquery scans of the table. */
     boolean selectsRowsOfSource() {
-        return steps().anyMatch(step -> subtracts(step) || anyTest(step, this::passesUnmatched));
+        return steps().anyMatch(
+                        step -> subtracts(step) || marksUnmatched(step) || anyTest(step, this::passesUnmatched));
+    }
+
+    /** The same, but only by NOT IN, NOT EXISTS, an anti join or EXCEPT. */
+    boolean namesRowsOfSource() {
+        return steps().anyMatch(this::subtracts);
     }
 
     private Stream<LogicalPlan> steps() {
@@ -129,10 +141,13 @@ final class Absence {
     private boolean subtracts(LogicalPlan step) {
         if (isDifference(step)) {
             return meets(step.children().head(), step.children().last());
-        } else if (step instanceof Filter filter) {
-            return scanned(filter.child()).anyMatch(version -> lookups(version).areNegatedIn(filter.condition()));
         }
-        return !(step instanceof ReplaceData)
+        return step instanceof Filter filter
+                && scanned(filter.child()).anyMatch(version -> lookups(version).areNegatedIn(filter.condition()));
+    }
+
+    private boolean marksUnmatched(LogicalPlan step) {
+        return !(step instanceof ReplaceData || step instanceof Filter || isDifference(step))
                 && children(step)
                         .anyMatch(rows -> hasAny(
                                 step,
@@ -154,13 +169,43 @@ final class Absence {
                 || findsNoPartner(
                         rows,
                         test,
-                        (join, kept, optional) ->
-                                meets(kept, optional) && join.condition().exists(on -> isFromTable(kept, on)))
+                        (join, kept, optional) -> meets(kept, optional)
+                                && join.condition()
+                                        .exists(on -> isFromTable(kept, on) && !hasOnlyKeysOf(kept, optional, on)))
                 || (countedAsZero(whole).isPresent()
                         && Trees.nodes(rows, LateralJoin.class).stream()
                                 .anyMatch(join -> test.references()
                                                 .subsetOf(join.right().plan().outputSet())
                                         && meets(join.left(), join.right().plan())));
+    }
+
+    /** Whether a semi join or an IN has cut {@code rows} down to the keys by which they are joined to {@code other}. */
+    private boolean hasOnlyKeysOf(LogicalPlan rows, LogicalPlan other, Expression on) {
+        if (rows instanceof Join semi && semi.joinType() instanceof LeftSemi$) {
+            return semi.condition().exists(test -> isSameMatch(test.references(), semi.right(), on, other));
+        }
+        return (rows instanceof Filter filter
+                        && filter.condition() instanceof InSubquery in
+                        && isSameMatch(
+                                in.references().$plus$plus(in.query().plan().outputSet()),
+                                in.query().plan(),
+                                on,
+                                other))
+                || (rows.children().size() == 1 && hasOnlyKeysOf(rows.children().head(), other, on));
+    }
+
+    private boolean isSameMatch(AttributeSet keys, LogicalPlan keysFrom, Expression on, LogicalPlan other) {
+        return names(keys).equals(names(on.references())) && origins(keysFrom).equals(origins(other));
+    }
+
+    private static Set<String> names(AttributeSet columns) {
+        return Trees.list(columns.toSeq()).stream().map(Attribute::name).collect(Collectors.toSet());
+    }
+
+    private List<Object> origins(LogicalPlan rows) {
+        return leaves(rows)
+                .<Object>map(leaf -> leaf instanceof LogicalRDD stored ? stored.rdd() : leaf)
+                .toList();
     }
 
     /** @param kind is given the rows and each test of a filter, or of the WHEN clauses of a MERGE */
@@ -198,9 +243,14 @@ final class Absence {
 
     private static Optional<Expression> countedAsZero(Expression test) {
         return test instanceof EqualTo equal
-                        && equal.left() instanceof AggregateExpression total
+                ? countedAsZero(equal.left(), equal.right()).or(() -> countedAsZero(equal.right(), equal.left()))
+                : Optional.empty();
+    }
+
+    private static Optional<Expression> countedAsZero(Expression value, Expression equalTo) {
+        return value instanceof AggregateExpression total
                         && total.aggregateFunction() instanceof Count count
-                        && Lookups.isZero(equal.right())
+                        && Lookups.isZero(equalTo)
                 ? Trees.list(count.children()).stream().findFirst()
                 : Optional.empty();
     }

@@ -100,7 +100,12 @@ record Lookups(Predicate<LogicalPlan> counts) {
     }
 
     private boolean isAbove(Expression high, Expression low) {
-        return isExtreme(low, Max.class, high) || isExtreme(high, Min.class, low);
+        return isExtreme(low, Max.class, high) || (isExtreme(high, Min.class, low) && !isCutoff(high));
+    }
+
+    /** The least of some chosen rows says how far back to keep them. */
+    private static boolean isCutoff(Expression least) {
+        return least instanceof ScalarSubquery scalar && scalar.plan().exists(Filter.class::isInstance);
     }
 
     private boolean isExtreme(Expression value, Class<?> function, Expression of) {

@@ -142,6 +142,14 @@ final class Provenance extends SparkListener {
         return of(SparkSession.active().sparkContext()).sourcesOf(part);
     }
 
+    /** Whether a part is known to hold rows that the program has handed in, and none that a stream or a table gave. */
+    static boolean isList(LogicalPlan part) {
+        Set<Source> sources = ofPart(part);
+        return !sources.isEmpty()
+                && sources.stream()
+                        .allMatch(source -> source instanceof Source.Untraced rows && rows.way() == Source.Way.DRIVER);
+    }
+
     /** The VALUES of a statement have a line in its text. */
     private static boolean isFromProgram(LeafNode leaf) {
         return leaf instanceof LocalRelation rows && rows.origin().line().isEmpty();

@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.LedgerlineException;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
@@ -28,12 +29,19 @@ final class TargetVersion {
         if (read == null || read.oldest() >= version) {
             return version;
         }
-        Absence absence = new Absence(
-                RunningStatement.find().orElseThrow().normalized(),
-                leaf -> RunningStatement.versionsRead(present, leaf));
-        boolean inSource = absence.selectsRowsOfSource() || RunningStatement.readsUnmatchedRows(present);
+        LogicalPlan statement = RunningStatement.find().orElseThrow().normalized();
+        Absence absence = new Absence(statement, leaf -> RunningStatement.versionsRead(present, leaf));
+        // A list in a foreachBatch may have been collected from the batch, but only the outright forms assume so.
+        Absence traced = new Absence(
+                statement,
+                leaf -> Provenance.isList(leaf) ? Optional.empty() : RunningStatement.versionsRead(present, leaf));
+        boolean inSource = absence.namesRowsOfSource()
+                || traced.selectsRowsOfSource()
+                || RunningStatement.readsUnmatchedRows(present);
         boolean mayMove = !inSource && absence.namesRowsOfTarget(write, version);
-        if (!(mayMove || inSource || absence.reachesRowsOfTarget(write, version))
+        if (!(mayMove
+                        || inSource
+                        || (traced.reachesRowsOfTarget(write, version) && absence.reachesRowsOfTarget(write, version)))
                 || !hasAppends(read.oldest(), present, commit -> !memory.isOwn(commit.version()))) {
             return version;
         }

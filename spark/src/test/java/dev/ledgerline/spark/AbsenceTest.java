@@ -5,7 +5,9 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.assertConflict;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.ledgerline.api.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +31,7 @@ class AbsenceTest extends OnSpark {
                 "CASE WHEN id IN (SELECT id FROM kept) THEN FALSE ELSE TRUE END",
                 "id IN (SELECT id FROM (SELECT r.id, k.id k FROM range(9) r LEFT JOIN kept k ON r.id = k.id) WHERE k IS NULL)",
                 "id IN (SELECT r.id FROM range(9) r LEFT JOIN kept k ON r.id = k.id GROUP BY r.id HAVING count(k.id) = 0)",
+                "id IN (SELECT r.id FROM range(9) r LEFT JOIN kept k ON r.id = k.id GROUP BY r.id HAVING 0 = count(k.id))",
                 "id > (SELECT max(id) FROM kept)",
                 "id IN (SELECT id FROM range(9) WHERE id NOT IN (SELECT id FROM kept))",
                 "id IN (SELECT id FROM range(9) EXCEPT SELECT id FROM kept)",
@@ -61,6 +64,46 @@ class AbsenceTest extends OnSpark {
         sql("DELETE FROM " + table + " WHERE id IN (SELECT id FROM `both`)");
 
         assertThat(ids(table)).containsExactly(4, 7, 7);
+    }
+
+    @Test
+    void aCutoffIsTakenAtItsWord() throws Exception {
+        String table = overtaken("TRUE", 8);
+
+        sql("DELETE FROM " + table + " WHERE id < (SELECT min(id) FROM kept WHERE id > 1)");
+
+        assertThat(ids(table)).containsExactly(3, 7, 7, 8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id < (SELECT min(id) FROM kept)",
+                "id IN (SELECT x.id FROM (SELECT * FROM %s WHERE part NOT LIKE 'z' AND length(part) IN (SELECT length(part) FROM kept)) x LEFT JOIN kept k ON x.id = k.id WHERE k.id IS NULL)",
+                "id IN (SELECT x.id FROM (SELECT * FROM %s WHERE id IN (SELECT id FROM kept) OR part = 'd') x LEFT JOIN kept k ON x.id = k.id WHERE k.id IS NULL)",
+                "id IN (SELECT x.id FROM (SELECT * FROM %s SEMI JOIN range(9) USING (id)) x LEFT JOIN kept k ON x.id = k.id WHERE k.id IS NULL)"
+            })
+    void aBoundOrAFilterThatLetsUnmatchedKeysThroughIsRefused(String condition) throws Exception {
+        String table = overtaken("TRUE", 0);
+
+        assertConflict(() -> sql("DELETE FROM " + table + " WHERE " + condition.formatted(table)));
+    }
+
+    @ParameterizedTest
+    @KnownBug("spark-harmless-statements-get-conflict")
+    @ValueSource(
+            strings = {
+                "(SELECT f.* FROM (SELECT 1 id, 'e' part) f LEFT JOIN kept k ON f.id = k.id WHERE k.part IS NULL OR k.part <> f.part) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET *",
+                "arrivals s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
+            })
+    void aMergeOfChangedOrNewRowsRuns(String merge) throws Exception {
+        String table = overtaken("TRUE", 4);
+        spark.table(table)
+                .join(spark.table("kept"), "id", "anti")
+                .localCheckpoint()
+                .createOrReplaceTempView("arrivals");
+
+        assertThatCode(() -> sql("MERGE INTO " + table + " t USING " + merge)).doesNotThrowAnyException();
     }
 
     @Test

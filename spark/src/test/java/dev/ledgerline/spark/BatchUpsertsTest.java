@@ -4,11 +4,18 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.KnownBug;
+import java.util.List;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.streaming.Trigger;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,12 +56,76 @@ class BatchUpsertsTest extends OnSpark {
         assertThat(ids(table)).containsExactly(1, 4);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT b.* FROM (SELECT id FROM range(9) ANTI JOIN blocked USING (id)) r JOIN batch b ON r.id = b.id",
+                "SELECT b.* FROM batch b JOIN %s x USING (id) WHERE (SELECT count(*) FROM blocked n WHERE n.id = x.id) = 0"
+            })
+    void aListOfTheProgramIsNoReadOfTheTarget(String source) throws Exception {
+        String table = newTable();
+
+        afterAnAppendInABatch(
+                table,
+                "MERGE INTO " + table + " t USING (" + source.formatted(table)
+                        + ") s ON t.id = s.id WHEN MATCHED THEN UPDATE SET *");
+
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
+        assertThat(number("SELECT id FROM " + table + " WHERE part = 's'")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WHERE id IN (SELECT id FROM batch)", "SEMI JOIN batch USING (id)"})
+    void aNullAmongTheKeysOfTheBatchIsATombstone(String keys) throws Exception {
+        String table = newTable();
+
+        afterAnAppendInABatch(
+                table,
+                "MERGE INTO " + table + " t USING (SELECT b.id, b.part FROM (SELECT * FROM " + table + " " + keys
+                        + ") x FULL JOIN batch b ON b.id = x.id) s ON t.id = s.id"
+                        + " WHEN MATCHED AND s.part IS NULL THEN DELETE"
+                        + " WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *");
+
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7, 9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM range(9) ANTI JOIN batch USING (id)",
+                "SELECT x.id FROM %s x LEFT JOIN batch b ON x.id = b.id WHERE b.part IS NULL",
+                // The list might have been collected from the batch.
+                "SELECT id FROM %s ANTI JOIN blocked USING (id)"
+            })
+    void keysThatTheBatchLacksAreRefused(String keys) {
+        String table = newTable();
+        String delete = "DELETE FROM " + table + " WHERE id IN (" + keys.formatted(table) + ")";
+
+        assertThatThrownBy(() -> afterAnAppendInABatch(table, delete)).hasMessageContaining("out of date");
+    }
+
+    @Test
+    @KnownBug("spark-harmless-statements-get-conflict")
+    void aLookupForOneKeyIsNotStoppedByAnother() {
+        String table = newTable();
+        String update =
+                "UPDATE " + table + " t SET part = (SELECT max(part) FROM batch b WHERE b.id = t.id) WHERE id = 1";
+
+        assertThatCode(() -> afterAnAppendInABatch(table, update)).doesNotThrowAnyException();
+    }
+
     private static void afterAnAppendInABatch(String table, String statement) throws Exception {
         String input = FOLDER.resolve(table + "-changes").toString();
         spark.sql("SELECT * FROM VALUES (1, 's'), (9, 's') v(id, part)").write().parquet(input);
         VoidFunction2<Dataset<Row>, Long> write = (batch, number) -> {
             appendOutside(table, 4, "d");
             batch.createOrReplaceTempView("batch");
+            batch.sparkSession()
+                    .createDataFrame(
+                            JavaSparkContext.fromSparkContext(spark.sparkContext())
+                                    .parallelize(List.of(RowFactory.create(7)), 1),
+                            StructType.fromDDL("id INT"))
+                    .createOrReplaceTempView("blocked");
             batch.sparkSession().sql(statement);
         };
         spark.readStream()

@@ -97,6 +97,9 @@ class UnguardedRowsTest extends OnSpark {
             strings = {
                 "id > (WITH mark AS (SELECT max(id) m FROM kept) SELECT m FROM mark)",
                 "id > (SELECT id FROM kept ORDER BY id DESC LIMIT 1)",
+                "id > (SELECT max(k) FROM (SELECT id k FROM kept))",
+                "id IN (WITH j AS (SELECT x.id, k.id k FROM %s x LEFT JOIN kept k ON x.id = k.id) SELECT id FROM j WHERE k IS NULL)",
+                "id IN (SELECT id FROM (SELECT x.id, CASE WHEN k.id IS NULL THEN 'D' ELSE 'U' END op FROM %s x LEFT JOIN kept k ON x.id = k.id) WHERE op = 'D')",
                 "id - (SELECT max(id) FROM kept) > 0",
                 "id IN (SELECT x.id FROM %s x JOIN (SELECT max(id) m FROM kept) ON x.id > m)",
                 "array_position((SELECT collect_list(id) FROM kept), id) = 0",
@@ -109,6 +112,23 @@ class UnguardedRowsTest extends OnSpark {
 
         appendOutside(table, 8, "d");
         runUnlessItConflicts("DELETE FROM " + table + " t WHERE " + condition.formatted(table));
+
+        assertThat(ids(table)).contains(8);
+    }
+
+    @ParameterizedTest
+    @KnownBug("spark-absence-by-an-outer-join")
+    @ValueSource(
+            strings = {
+                "UPDATE %s t SET id = (SELECT max(id) FROM kept k WHERE k.id = t.id) WHERE id IS NULL OR part = 'd'",
+                "MERGE INTO %1$s t USING (SELECT DISTINCT x.id, k.id k FROM %1$s x LEFT JOIN kept k ON x.id = k.id) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET id = CASE WHEN s.k IS NULL THEN 0 ELSE t.id END"
+            })
+    void absenceInAnAssignmentOverwritesNoAppend(String statement) throws Exception {
+        String table = newTable();
+        spark.table(table).localCheckpoint().createOrReplaceTempView("kept");
+
+        appendOutside(table, 8, "d");
+        runUnlessItConflicts(statement.formatted(table));
 
         assertThat(ids(table)).contains(8);
     }
