@@ -102,14 +102,15 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md) |  |
 | [A write that spanned a folder's replacement was confirmed without its files](write-across-a-replaced-folder.md) |  |
 | [Roots that a successor owed were left out](roots-owed-by-a-successor.md) |  |
+| [A quoted header above bare numbers had two writers](quoted-header-above-bare-numbers.md) |  |
+| [Two stray quotes in a file of tabs could join rows](stray-quotes-between-tabs.md) |  |
+| [PyIceberg's `LIKE` fails on a categorical column](pyiceberg-like-on-categoricals.md) |  |
 
 ## Fixed
 
 | Bug | Listed as |
 | --- | --- |
 | [An I/O error on slot 0 stopped the table](unreadable-first-slot.md) |  |
-| [A quoted header above bare numbers had two writers](quoted-header-above-bare-numbers.md) |  |
-| [Two stray quotes in a file of tabs could join rows](stray-quotes-between-tabs.md) |  |
 | [A source that threw a checked exception had a part committed](source-exception-committed-a-part.md) | clients/01 |
 | [The client said "nothing was written" without a coordinator's word](client-ended-doubt-without-an-answer.md) | clients/02, leads-store/09, leads-store/01 |
 | [A Spark MERGE inserted keys that the table had](spark-merge-ran-its-source-twice.md) | clients/03 |
