@@ -24,3 +24,7 @@ Mending: `LogReplayTest.mendingDropsACountOfOnlyNullsThatTheColumnsOwnBoundsCont
 Earlier imports need `--mend-statistics`, and so do new ones of files with bounds. Such a file loses that column's bounds, its number of records and its other counts of only nulls too. Without bounds, a false count still confirms a null partition value that was committed wrongly. `verify --data` gives no notice of false counts in footers.
 
 **Tried and failed.** Taking an unread chunk for a false one refused sound `Enum` columns in structs and under Brotli (`test_a_sound_enum_of_nulls_is_served_in_a_struct_and_in_any_compression`).
+
+**Bounds that an import leaves out.** A later independent test wrote such a count into a Delta log by hand, for a binary column. The import dropped the bounds that
+contradicted it, and plans skipped the file. Such a count is now dropped with them (`ActionParserTest.norOneBesideABoundThatItLeavesOut`). No writer is known to log one.
+`verify --data` finds it in an earlier import, which must then be made anew, since `--mend-statistics` no longer has the bounds.

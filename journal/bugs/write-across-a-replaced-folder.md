@@ -15,7 +15,7 @@ attempt to commit, they look for their files, and fail with `conflict` if one is
 
 An independent test found two faults that this brought. A look that failed after the commit made a confirmed write report a plain failure, and a writer
 that may not enter `_ledgerline/` could no longer write. Slot 0 now need not be visible, and a failed look after the commit stops nothing. Ignoring one before the commit too
-let absent files in when the mount gave `ESTALE`, as a further test showed, so there the files decide.
+let absent files in when the mount gave `ESTALE`, as a further test showed, so there the files decide. That refusal no longer says that nothing was written, since an earlier attempt may have landed.
 
 **Tried and failed.** After `rsync --delete`, inode and date are the same, and the write is still confirmed. Looking for a sample of the files before every
 attempt caught that. But vacuum rightly takes the files of an overdue writer too, and those of a commit that landed and was packed while its reply was lost.

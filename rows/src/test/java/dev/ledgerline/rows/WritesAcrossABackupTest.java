@@ -49,7 +49,10 @@ class WritesAcrossABackupTest {
             }
             return call.forward();
         })) {
-            assertThatThrownBy(() -> append(proxy)).isInstanceOf(LedgerlineException.class);
+            // The first attempt may have arrived.
+            assertThatThrownBy(() -> append(proxy))
+                    .isInstanceOf(LedgerlineException.class)
+                    .hasMessageNotContainingAny("Nothing was written", "Write the rows again");
         }
 
         assertThat(cluster.select("SELECT id FROM t")).containsExactly("(1,)");

@@ -29,6 +29,9 @@ final class StatsParser {
     /** Of a Delta log's statistics that are being read. */
     private final List<LongVector> nullCounts = new ArrayList<>();
 
+    /** Those of them whose column has a bound that is not kept, and so cannot contradict the count later. */
+    private final List<LongVector> besideLostBounds = new ArrayList<>();
+
     private boolean hasBounds;
 
     StatsParser(ActionSchema schema, Slots slots) {
@@ -57,6 +60,7 @@ final class StatsParser {
     private void parseObject(JsonParser json) throws IOException {
         Tokens.requireObject(json, "stats");
         nullCounts.clear();
+        besideLostBounds.clear();
         hasBounds = false;
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             if (json.nextToken() == JsonToken.VALUE_NULL) {
@@ -70,17 +74,20 @@ final class StatsParser {
                 default -> json.skipChildren();
             }
         }
-        if (!hasBounds && !nullCounts.isEmpty()) {
-            dropCountsOfOnlyNulls();
+        if (!nullCounts.isEmpty()) {
+            dropCountsOfOnlyNulls(hasBounds ? besideLostBounds : nullCounts);
         }
     }
 
     /** Polars can count too many nulls, which a conversion to Delta copies. Only bounds would give that away. */
-    private void dropCountsOfOnlyNulls() {
+    private void dropCountsOfOnlyNulls(List<LongVector> doubted) {
         int row = slots.row();
         LongVector records = (LongVector) slots.vector(ActionSchema.NUM_RECORDS_SLOT);
-        for (LongVector nulls : nullCounts) {
-            if (records.isPresent(row) && nulls.get(row) > 0 && nulls.get(row) == records.get(row)) {
+        for (LongVector nulls : doubted) {
+            if (records.isPresent(row)
+                    && nulls.isPresent(row)
+                    && nulls.get(row) > 0
+                    && nulls.get(row) == records.get(row)) {
                 nulls.setMissing(row);
             }
         }
@@ -142,6 +149,13 @@ final class StatsParser {
         } else {
             parseLeaf(json, column, section);
         }
+        if (fromDeltaLog && section != Section.NULL_COUNT && column.members == null && !keptBound(column, section)) {
+            besideLostBounds.add((LongVector) slots.vector(Section.NULL_COUNT.slot(column)));
+        }
+    }
+
+    private boolean keptBound(Column leaf, Section section) {
+        return leaf.codec != null && slots.vector(section.slot(leaf)).isPresent(slots.row());
     }
 
     private void parseLeaf(JsonParser json, Column leaf, Section section) throws IOException {

@@ -38,7 +38,7 @@ public final class WrittenFolder {
     /** For each attempt to commit. */
     public void requireHolds(Paths written) {
         if (looksNew(true)) {
-            require(written, ErrorCode.CONFLICT, "Nothing was written. Write the rows again.");
+            require(written, ErrorCode.CONFLICT, "This attempt to commit was not sent.");
         }
     }
 

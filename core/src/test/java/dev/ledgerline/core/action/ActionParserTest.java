@@ -207,6 +207,17 @@ class ActionParserTest {
     }
 
     @Test
+    void norOneBesideABoundThatItLeavesOut() {
+        String columns = "{'name':'a','type':'binary'},{'name':'b','type':'long'}";
+        String stats = "{'numRecords':2,'nullCount':{'a':2,'b':1},'minValues':{%s'b':7}}";
+
+        assertThat(imported(columns, stats.formatted("'a':'x',")).get("nullCount"))
+                .hasToString("{\"b\":1}");
+        assertThat(imported(columns, stats.formatted("'a':null,")).get("nullCount"))
+                .hasSize(2);
+    }
+
+    @Test
     void anOldTimestampBoundAllowsForAnOffsetThatWasCutToMinutes() {
         String bound = "{'at':'1890-06-01T12:00:00.000+00:53'}";
 

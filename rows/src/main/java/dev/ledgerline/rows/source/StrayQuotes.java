@@ -11,9 +11,8 @@ final class StrayQuotes {
     /** Tabs that start a line of a cell, as in a letter or a stack trace, follow no value of another row. */
     private static final Pattern INDENT = Pattern.compile("[\r\n]\t+");
 
-    /** A line of a stack trace of Java or JavaScript, whose one tab is an indent. */
-    private static final Pattern FRAME =
-            Pattern.compile("\tat ([^\\s(]+\\([^\t()]*|[^\t()]+ \\([^\t()]*:\\d+:\\d+)\\)[^\t]*");
+    /** A line of a Java stack trace, whose one tab is an indent. */
+    private static final Pattern FRAME = Pattern.compile("\tat [^\\s(]+\\([^\t()]*\\)[^\t]*");
 
     private final char separator;
     private final RawLines raw;

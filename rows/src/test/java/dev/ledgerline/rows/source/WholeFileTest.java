@@ -140,17 +140,18 @@ class WholeFileTest {
         assertThat(read("a long; b string", file, TextOptions.DEFAULTS)).hasSize(2);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"Object.run (a.js:1:2)", "new Job (/app/my jobs/a.js:10:22)"})
-    void soIsOneOfJavaScript(String frame) throws IOException {
-        Path file = file("a→b~1→\"Error~→at " + frame + "\"~2→ok");
+    @Test
+    @KnownBug("stray-quotes-between-tabs")
+    void aRowThatLooksLikeAFrameIsNotJoined() throws IOException {
+        Path file = file("a→b~1→\"Big~→at gate(7) 5\"");
 
-        assertThat(read("a long; b string", file, TextOptions.DEFAULTS)).hasSize(2);
+        assertThatThrownBy(() -> read("a long; b string", file, TextOptions.DEFAULTS))
+                .isInstanceOf(LedgerlineException.class);
     }
 
     @Test
     @KnownBug("stray-quotes-between-tabs")
-    void soIsALetter() throws IOException {
+    void aLetterBetweenTabsIsOneCell() throws IOException {
         Path file = file("a→b~1→\"Dear Sir,~→thanks\"~2→ok");
 
         assertThatCode(() -> read("a long; b string", file, TextOptions.DEFAULTS))
@@ -162,6 +163,7 @@ class WholeFileTest {
             strings = {
                 "a→b~1→\"Big~→nut~→7\"",
                 "a→b~1→\"Big~→at home (10:30) 7\"",
+                "a→b~1→\"Big~→at the gate (10:30:15) 7\"",
                 "a→b~1→\"Dear Sir,~→thanks\"",
                 "a→b~1→\"Big~~→7\"~2→5\" nut~3→\"Ann\"",
                 "a→b~1→\"Big~7\"→",
