@@ -9,7 +9,7 @@ promises in that list.
 [Performance](../../docs/performance.md#the-main-job) has the main job before and after, at `38260b00`. A median commit takes 10.1 ms against 4.5, and a median
 small plan 19.9 against 14.9, probably because of the [listings behind each slot and before each read](holes-that-are-seen-late.md). The other ranges overlap.
 Before the second of those listings, at `593a19e4`, commits took 11.1 against 6.7 and plans overlapped. Before the first, at `392b746d`, commits took 5.8 against 5.3.
-That job has one coordinator and a directory. No fix was timed alone, and followers, S3 and the few later fixes were not timed.
+That job has one coordinator and a directory. No fix was timed alone there, and followers, S3 and the few later fixes were not timed.
 
 Single runs on a busy machine: vacuum of 2,500 files in a versioned MinIO bucket took 12.7 s instead of 2.6 s. On a MinIO that answers in 0.3 to 0.6 s,
 commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](half-sent-slot-locks-minio.md).
@@ -105,6 +105,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | [A quoted header above bare numbers had two writers](quoted-header-above-bare-numbers.md) |  |
 | [Two stray quotes in a file of tabs could join rows](stray-quotes-between-tabs.md) |  |
 | [PyIceberg's `LIKE` fails on a categorical column](pyiceberg-like-on-categoricals.md) |  |
+| [Harmless Spark statements get `conflict` from an unrelated append](spark-harmless-statements-get-conflict.md) |  |
 
 ## Fixed
 
