@@ -9,9 +9,13 @@ Fixed. Caused by [a wider guard](spark-absence-by-an-outer-join.md), and never r
 
 **Cause.** Every filter on the totals of a union, and every outer join, counted as absence. Every checkpoint was taken to hold what the batch had read.
 
-**Fix.** A union does not count, and an outer join counts only if its unmatched rows are asked for. A checkpoint that was made before the batch's
-version was first scanned does not count as part of the batch.
+**Fix.** A union does not count, and an outer join counts only if its unmatched rows are asked for. A checkpoint that was made before the table
+was first scanned does not count as part of the batch.
 
 **Test.** `BatchUpsertsTest`.
 
 **Cost.** A union whose keys are counted is not guarded.
+
+**Tried and failed.** Exempting every checkpoint that is older than the batch's version also exempted an earlier batch. The independent test then saw a
+`DELETE … NOT IN` over that batch take an appended row: `BatchUpsertsTest.soDoesOneOfWhatTheBatchBeforeLacks`. An append between the two batches is still
+taken, like [other untraced rows](spark-stale-rows-that-pass-for-new.md).

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.AttributeSet;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
@@ -182,7 +183,8 @@ final class Absence {
     /** Whether a semi join or an IN has cut {@code rows} down to the keys by which they are joined to {@code other}. */
     private boolean hasOnlyKeysOf(LogicalPlan rows, LogicalPlan other, Expression on) {
         if (rows instanceof Join semi && semi.joinType() instanceof LeftSemi$) {
-            return semi.condition().exists(test -> isSameMatch(test.references(), semi.right(), on, other));
+            return semi.condition()
+                    .exists(test -> isEquality(test) && isSameMatch(test.references(), semi.right(), on, other));
         }
         return (rows instanceof Filter filter
                         && filter.condition() instanceof InSubquery in
@@ -192,6 +194,10 @@ final class Absence {
                                 on,
                                 other))
                 || (rows.children().size() == 1 && hasOnlyKeysOf(rows.children().head(), other, on));
+    }
+
+    private static boolean isEquality(Expression test) {
+        return test instanceof And both ? isEquality(both.left()) && isEquality(both.right()) : test instanceof EqualTo;
     }
 
     private boolean isSameMatch(AttributeSet keys, LogicalPlan keysFrom, Expression on, LogicalPlan other) {

@@ -89,10 +89,10 @@ final class RunningStatement {
     static Optional<Read> versionsRead(TableRef table, LogicalPlan leaf) {
         Stream<Source> fed = feedingBatch(find().orElseThrow()).filter(batch -> Provenance.isRdd(leaf)).stream()
                 .flatMap(batch -> Provenance.of(batch, table).stream())
-                // A checkpoint that is older than the batch's read holds nothing of it.
+                // A checkpoint that is older than every read of the table holds nothing of it. Any other may be a
+                // batch.
                 .filter(source -> !(leaf instanceof LogicalRDD rows && source instanceof TableRef read)
-                        || Provenance.memory(read)
-                                .wasScannedBefore(read.version(), rows.rdd().id()));
+                        || Provenance.memory(read).wasScannedBefore(rows.rdd().id()));
         return Read.among(table, Stream.concat(Provenance.ofPart(leaf).stream(), fed));
     }
 

@@ -82,10 +82,9 @@ final class TableMemory {
         }
     }
 
-    /** Whether this version, or a later one, had been scanned when an RDD was made. */
-    synchronized boolean wasScannedBefore(long version, int rdd) {
-        Map.Entry<Long, Long> newest = newestScanned(Source.Way.RDD, rdd);
-        return newest != null && version <= newest.getValue();
+    /** Whether the table had been scanned when an RDD was made. */
+    synchronized boolean wasScannedBefore(int rdd) {
+        return newestScanned(Source.Way.RDD, rdd) != null;
     }
 
     private Map.@Nullable Entry<Long, Long> newestScanned(Source.Way way, long madeAt) {

@@ -56,6 +56,37 @@ class BatchUpsertsTest extends OnSpark {
         assertThat(ids(table)).containsExactly(1, 4);
     }
 
+    @Test
+    void soDoesOneOfWhatTheBatchBeforeLacks() throws Exception {
+        String table = newTable();
+        String input = FOLDER.resolve(table + "-ticks").toString();
+        spark.range(0, 2, 1, 2).toDF("tick").write().parquet(input);
+        VoidFunction2<Dataset<Row>, Long> write = (batch, number) -> {
+            if (number == 0) {
+                batch.localCheckpoint().createOrReplaceGlobalTempView("batch_before");
+                batch.sparkSession().sql("UPDATE " + table + " SET part = 's' WHERE id = 1");
+            } else {
+                appendOutside(table, 4, "d");
+                batch.sparkSession()
+                        .sql("DELETE FROM " + table + " WHERE id NOT IN (SELECT id FROM global_temp.batch_before)");
+            }
+        };
+
+        spark.readStream()
+                .schema("tick BIGINT")
+                .option("maxFilesPerTrigger", 1)
+                .parquet(input)
+                .crossJoin(spark.table(table).hint("broadcast"))
+                .writeStream()
+                .foreachBatch(write)
+                .option("checkpointLocation", input + "-checkpoint")
+                .trigger(Trigger.AvailableNow())
+                .start()
+                .awaitTermination();
+
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -94,6 +125,7 @@ class BatchUpsertsTest extends OnSpark {
             strings = {
                 "SELECT id FROM range(9) ANTI JOIN batch USING (id)",
                 "SELECT x.id FROM %s x LEFT JOIN batch b ON x.id = b.id WHERE b.part IS NULL",
+                "SELECT x.id FROM (SELECT * FROM %s a SEMI JOIN batch m ON a.id <= m.id) x LEFT JOIN batch b ON x.id = b.id WHERE b.id IS NULL",
                 // The list might have been collected from the batch.
                 "SELECT id FROM %s ANTI JOIN blocked USING (id)"
             })

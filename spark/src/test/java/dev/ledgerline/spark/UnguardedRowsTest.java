@@ -100,6 +100,7 @@ class UnguardedRowsTest extends OnSpark {
                 "id > (SELECT max(k) FROM (SELECT id k FROM kept))",
                 "id IN (WITH j AS (SELECT x.id, k.id k FROM %s x LEFT JOIN kept k ON x.id = k.id) SELECT id FROM j WHERE k IS NULL)",
                 "id IN (SELECT id FROM (SELECT x.id, CASE WHEN k.id IS NULL THEN 'D' ELSE 'U' END op FROM %s x LEFT JOIN kept k ON x.id = k.id) WHERE op = 'D')",
+                "-id < (SELECT min(-id) FROM (SELECT * FROM kept WHERE id IS NOT NULL))",
                 "id - (SELECT max(id) FROM kept) > 0",
                 "id IN (SELECT x.id FROM %s x JOIN (SELECT max(id) m FROM kept) ON x.id > m)",
                 "array_position((SELECT collect_list(id) FROM kept), id) = 0",
