@@ -24,12 +24,12 @@
     <module>command</module>
     <module>rows</module>
     <module>delta</module>
-    <module>bench</module>
+    <module>verification/bench</module>
     <module>cli</module>
     <module>spark</module>
     <module>dist</module>
-    <module>iceberg-test</module>
-    <module>check</module>
+    <module>verification/iceberg-test</module>
+    <module>verification/check</module>
   </modules>
 
   <properties>
@@ -147,6 +147,9 @@
             <environmentVariables>
               <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
             </environmentVariables>
+            <systemPropertyVariables>
+              <checkout>${maven.multiModuleProjectDirectory}</checkout>
+            </systemPropertyVariables>
           </configuration>
         </plugin>
       </plugins>
@@ -177,7 +180,7 @@
     <profile>
       <id>peers</id>
       <modules>
-        <module>peers</module>
+        <module>verification/peers</module>
       </modules>
     </profile>
     <!-- The formatter check and Error Prone on all code, and NullAway on the source. -->
@@ -187,7 +190,7 @@
         <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
       </properties>
       <modules>
-        <module>peers</module>
+        <module>verification/peers</module>
       </modules>
       <build>
         <plugins>

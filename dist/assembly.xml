@@ -49,7 +49,7 @@
       <outputDirectory>lib/ledgerline-delta</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>../bench/target/lib</directory>
+      <directory>../verification/bench/target/lib</directory>
       <outputDirectory>lib/ledgerline-bench</outputDirectory>
     </fileSet>
     <fileSet>

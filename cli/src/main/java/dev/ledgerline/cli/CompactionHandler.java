@@ -3,11 +3,11 @@ package dev.ledgerline.cli;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.TaskHandler;
+import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.compaction.CompactionTask;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.store.Resources;
-import dev.ledgerline.core.store.Stores;
 import java.util.Objects;
 
 /** Merges runs for a coordinator, straight from the store and back into it. */

@@ -6,7 +6,7 @@ import dev.ledgerline.command.CoordinatorOptions;
 import dev.ledgerline.command.LocalOptions;
 import dev.ledgerline.command.TaskHandler;
 import dev.ledgerline.command.Worker;
-import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.disk.Resources;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.Callable;

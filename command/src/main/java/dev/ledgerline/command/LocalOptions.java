@@ -1,6 +1,6 @@
 package dev.ledgerline.command;
 
-import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.disk.Resources;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

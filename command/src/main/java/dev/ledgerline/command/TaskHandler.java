@@ -2,7 +2,7 @@ package dev.ledgerline.command;
 
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.client.LedgerlineClient;
-import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.disk.Resources;
 import java.util.ServiceLoader;
 
 /**

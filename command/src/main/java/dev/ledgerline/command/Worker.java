@@ -4,7 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.LedgerlineClient;
-import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.disk.Resources;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;

@@ -48,7 +48,7 @@ public final class Product implements AutoCloseable {
 
     /** This checkout's launcher, working in {@code folder}. */
     public static Product in(Path folder) {
-        return new Product(Path.of("..", "ledgerline"), folder);
+        return new Product(Path.of(System.getProperty("checkout", ".."), "ledgerline"), folder);
     }
 
     /** For the processes that are started from now on. */

@@ -23,6 +23,8 @@ class ArchitectureTest {
             "memory",
             "io",
             "store",
+            "disk",
+            "cache",
             "run",
             "parquet",
             "action",
@@ -42,8 +44,9 @@ class ArchitectureTest {
             "cleanup",
             "commit",
             "merge",
-            "vacuum",
             "cluster",
+            "vacuum",
+            "verify",
             "prefetch",
             "table");
 

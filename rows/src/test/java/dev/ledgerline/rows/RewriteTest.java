@@ -11,7 +11,7 @@ import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.Worker;
-import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.rows.command.RewriteHandler;
 import dev.ledgerline.rows.rewrite.Optimize;
 import dev.ledgerline.rows.rewrite.OptimizeReport;

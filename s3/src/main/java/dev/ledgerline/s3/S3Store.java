@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
+import dev.ledgerline.core.disk.SpilledUpload;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Span;
-import dev.ledgerline.core.store.SpilledUpload;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Upload;

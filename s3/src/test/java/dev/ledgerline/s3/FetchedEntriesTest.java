@@ -3,6 +3,8 @@ package dev.ledgerline.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.EntryCursor;
@@ -18,8 +20,6 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.StreamId;
-import dev.ledgerline.core.store.Resources;
-import dev.ledgerline.core.store.Stores;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

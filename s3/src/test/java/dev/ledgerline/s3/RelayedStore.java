@@ -1,12 +1,12 @@
 package dev.ledgerline.s3;
 
+import dev.ledgerline.core.cache.BlockCache;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.store.BlockCache;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.Stores;
-import dev.ledgerline.core.store.TestResources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import software.amazon.awssdk.services.s3.S3Client;

@@ -15,11 +15,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreCheck;
 import dev.ledgerline.core.store.StoreException;
-import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.store.Upload;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -2,12 +2,12 @@ package dev.ledgerline.s3;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.store.AimedDeletes;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreContract;
-import dev.ledgerline.core.store.Stores;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 

@@ -3,11 +3,11 @@ package dev.ledgerline.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.disk.CacheFile;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.DeadRows;
 import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.store.CacheFile;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.ManualClock;
 import java.io.IOException;

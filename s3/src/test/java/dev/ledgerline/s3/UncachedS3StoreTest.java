@@ -1,9 +1,9 @@
 package dev.ledgerline.s3;
 
-import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreContract;
-import dev.ledgerline.core.store.Stores;
 
 class UncachedS3StoreTest extends StoreContract {
     @Override

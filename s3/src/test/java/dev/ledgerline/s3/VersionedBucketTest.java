@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.store.AimedDeletes;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.Table;

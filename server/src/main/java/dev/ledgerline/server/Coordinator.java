@@ -1,10 +1,10 @@
 package dev.ledgerline.server;
 
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Sizes;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Maintenance;
 import dev.ledgerline.server.admission.Admission;

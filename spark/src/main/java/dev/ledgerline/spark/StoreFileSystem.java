@@ -1,7 +1,7 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.Stores;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;

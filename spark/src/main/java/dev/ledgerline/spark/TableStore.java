@@ -1,6 +1,8 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.EntryCursor;
@@ -13,9 +15,7 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.core.vacuum.WrittenFolder;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.index;
 
+import dev.ledgerline.core.disk.CacheFile;
 import dev.ledgerline.core.interval.Intervals;
-import dev.ledgerline.core.store.CacheFile;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.index;
 
+import dev.ledgerline.core.disk.CacheFile;
 import dev.ledgerline.core.interval.PackedLongs;
 import dev.ledgerline.core.interval.Stem;
-import dev.ledgerline.core.store.CacheFile;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

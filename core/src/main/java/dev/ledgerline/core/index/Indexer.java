@@ -2,13 +2,13 @@ package dev.ledgerline.core.index;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.index.BuildQueue.Job;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.IoClass;
-import dev.ledgerline.core.store.Resources;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package dev.ledgerline.core.index;
 
+import dev.ledgerline.core.disk.CacheFile;
+import dev.ledgerline.core.disk.LocalFolder;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.interval.Stem;
-import dev.ledgerline.core.store.CacheFile;
-import dev.ledgerline.core.store.LocalFolder;
-import dev.ledgerline.core.store.Resources;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.index;
 
+import dev.ledgerline.core.disk.CacheFile;
 import dev.ledgerline.core.interval.FacetStreams;
-import dev.ledgerline.core.store.CacheFile;
 import java.nio.ByteBuffer;
 
 /**

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.index;
 
+import dev.ledgerline.core.disk.CacheFile;
+import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.store.CacheFile;
-import dev.ledgerline.core.store.LocalDisk;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,11 +1,11 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.cache.RecentObjects;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.RecentObjects;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.ledgerline.core.plan;
 
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.index.Indexer;
 import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.interval.FacetReader;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.store.Resources;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Semaphore;

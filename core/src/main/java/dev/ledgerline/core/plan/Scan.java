@@ -1,9 +1,9 @@
 package dev.ledgerline.core.plan;
 
+import dev.ledgerline.core.disk.SlowReads;
 import dev.ledgerline.core.run.PageIn;
 import dev.ledgerline.core.run.Staging;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.store.SlowReads;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.replay;
 
+import dev.ledgerline.core.cache.RecentObjects;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.DefinitionSize;
@@ -11,7 +12,6 @@ import dev.ledgerline.core.state.StateSize;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Upkeep;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.RecentObjects;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.util.Iterator;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.run;
 
-import dev.ledgerline.core.store.CachedObject;
-import dev.ledgerline.core.store.SlowReads;
+import dev.ledgerline.core.cache.CachedObject;
+import dev.ledgerline.core.disk.SlowReads;
 import java.util.ArrayList;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;

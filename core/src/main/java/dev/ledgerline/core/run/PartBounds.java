@@ -1,8 +1,8 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.memory.Loan;
-import dev.ledgerline.core.store.Resources;
-import dev.ledgerline.core.store.Spill;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Upload;
 import java.io.IOException;

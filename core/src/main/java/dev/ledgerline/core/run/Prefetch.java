@@ -1,6 +1,6 @@
 package dev.ledgerline.core.run;
 
-import dev.ledgerline.core.store.CachedObject;
+import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.store.Span;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Cores.Priority;
-import dev.ledgerline.core.store.Resources;
-import dev.ledgerline.core.store.Spill;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

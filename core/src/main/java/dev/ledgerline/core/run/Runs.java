@@ -1,9 +1,9 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.cache.BlockCache;
+import dev.ledgerline.core.cache.CachedObject;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.store.BlockCache;
-import dev.ledgerline.core.store.CachedObject;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import java.lang.ref.WeakReference;

@@ -1,6 +1,6 @@
 package dev.ledgerline.core.run;
 
-import dev.ledgerline.core.store.CacheFile;
+import dev.ledgerline.core.disk.CacheFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package dev.ledgerline.core.run;
 
-import dev.ledgerline.core.store.LocalDisk;
+import dev.ledgerline.core.disk.LocalDisk;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.cache.BlockCache;
+import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.memory.Cache;
-import dev.ledgerline.core.store.BlockCache;
-import dev.ledgerline.core.store.CachedObject;
 import dev.ledgerline.core.store.Store;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.replay.Roots;
@@ -8,7 +9,6 @@ import dev.ledgerline.core.replay.StoreDates;
 import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import java.util.function.Function;

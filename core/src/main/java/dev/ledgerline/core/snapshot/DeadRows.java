@@ -1,13 +1,13 @@
 package dev.ledgerline.core.snapshot;
 
+import dev.ledgerline.core.cache.BlockCache;
+import dev.ledgerline.core.cache.CachedObject;
+import dev.ledgerline.core.cache.RecentObjects;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.store.BlockCache;
-import dev.ledgerline.core.store.CachedObject;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.RecentObjects;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import java.util.List;

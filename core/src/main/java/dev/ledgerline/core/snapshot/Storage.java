@@ -1,5 +1,8 @@
 package dev.ledgerline.core.snapshot;
 
+import dev.ledgerline.core.cache.BlockCache;
+import dev.ledgerline.core.cache.RecentObjects;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.MaskedRun;
@@ -10,9 +13,6 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.store.BlockCache;
-import dev.ledgerline.core.store.RecentObjects;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.function.IntConsumer;

@@ -1,12 +1,12 @@
 package dev.ledgerline.core.sort;
 
 import dev.ledgerline.core.action.ActionSchema;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.store.Resources;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

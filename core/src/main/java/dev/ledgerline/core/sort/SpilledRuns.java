@@ -2,6 +2,8 @@ package dev.ledgerline.core.sort;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.Duplicates;
@@ -11,8 +13,6 @@ import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.runtime.Cores.Priority;
-import dev.ledgerline.core.store.Resources;
-import dev.ledgerline.core.store.Spill;
 import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;

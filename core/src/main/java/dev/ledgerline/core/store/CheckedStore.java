@@ -5,15 +5,15 @@ import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /** Writes nothing to a store that has not passed its {@link StoreCheck}. Reads and deletes need none. */
-final class CheckedStore extends ForwardingStore {
+public final class CheckedStore extends ForwardingStore {
     private final StoreCheck check;
 
-    CheckedStore(Store inner, StoreCheck check) {
+    public CheckedStore(Store inner, StoreCheck check) {
         super(inner);
         this.check = check;
     }
 
-    void checkIfWritable() {
+    public void checkIfWritable() {
         try {
             check.require();
         } catch (StoreException failure) {

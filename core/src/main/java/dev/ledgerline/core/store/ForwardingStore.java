@@ -7,10 +7,10 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call on, for a decorator to change some. */
-abstract class ForwardingStore implements Store {
-    final Store inner;
+public abstract class ForwardingStore implements Store {
+    protected final Store inner;
 
-    ForwardingStore(Store inner) {
+    protected ForwardingStore(Store inner) {
         this.inner = inner;
     }
 

@@ -9,7 +9,7 @@ public final class Names {
     public static final Comparator<String> ORDER = Names::compare;
 
     /** Starts the name of a file that is still being written, so no object may use it. */
-    static final String TEMPORARY = ".ledgerline-tmp-";
+    public static final String TEMPORARY = ".ledgerline-tmp-";
 
     private Names() {}
 

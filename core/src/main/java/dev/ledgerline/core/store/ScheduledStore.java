@@ -18,12 +18,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a store's calls through an {@link IoScheduler}. Reads, small uploads and the log's creates may be sent more than once. */
-final class ScheduledStore extends ForwardingStore {
+public final class ScheduledStore extends ForwardingStore {
     private static final int LISTED_NAME_BYTES = 400;
 
     private final IoScheduler scheduler;
 
-    ScheduledStore(Store inner, IoScheduler scheduler) {
+    public ScheduledStore(Store inner, IoScheduler scheduler) {
         super(inner);
         this.scheduler = scheduler;
     }

@@ -2,11 +2,11 @@ package dev.ledgerline.core.table;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.core.disk.LocalDisk;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.store.LocalDisk;
-import dev.ledgerline.core.store.Resources;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -28,6 +28,7 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.vacuum.Vacuum;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

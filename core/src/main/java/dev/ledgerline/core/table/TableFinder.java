@@ -2,6 +2,7 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Origin;
@@ -11,7 +12,6 @@ import dev.ledgerline.core.sequence.BeingCopiedException;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.vacuum;
 
+import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowMask;
@@ -12,7 +13,6 @@ import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.store.Spill;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

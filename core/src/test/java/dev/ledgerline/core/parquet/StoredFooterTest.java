@@ -3,8 +3,8 @@ package dev.ledgerline.core.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.Stores;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;

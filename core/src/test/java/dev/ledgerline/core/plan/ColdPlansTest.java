@@ -3,14 +3,14 @@ package dev.ledgerline.core.plan;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.Stores;
-import dev.ledgerline.core.store.TestResources;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

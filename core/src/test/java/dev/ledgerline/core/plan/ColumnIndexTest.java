@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.disk.LocalDisk;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.store.LocalDisk;
-import dev.ledgerline.core.store.Resources;
-import dev.ledgerline.core.store.TestResources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

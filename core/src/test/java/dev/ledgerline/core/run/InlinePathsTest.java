@@ -3,9 +3,9 @@ package dev.ledgerline.core.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.store.FaultyStore;
-import dev.ledgerline.core.store.TestResources;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

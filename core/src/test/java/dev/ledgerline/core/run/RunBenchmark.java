@@ -3,10 +3,10 @@ package dev.ledgerline.core.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.runtime.Cores.Priority;
-import dev.ledgerline.core.store.Resources;
-import dev.ledgerline.core.store.Stores;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,10 +2,10 @@ package dev.ledgerline.core.run;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.store.MemoryStore;
-import dev.ledgerline.core.store.Resources;
-import dev.ledgerline.core.store.TestResources;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.nio.ByteBuffer;

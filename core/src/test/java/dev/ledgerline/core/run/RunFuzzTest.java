@@ -6,11 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.runtime.Cores.Priority;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.MemoryStore;
-import dev.ledgerline.core.store.TestResources;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;

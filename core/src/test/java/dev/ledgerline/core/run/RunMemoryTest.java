@@ -4,8 +4,8 @@ import static dev.ledgerline.core.run.RunFixture.STORED;
 import static dev.ledgerline.core.run.RunFixture.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.store.TestResources;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.List;

@@ -11,10 +11,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.runtime.Cores.Priority;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.TestResources;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -4,9 +4,9 @@ import static dev.ledgerline.core.run.RunFixture.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

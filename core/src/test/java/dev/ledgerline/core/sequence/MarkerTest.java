@@ -2,13 +2,13 @@ package dev.ledgerline.core.sequence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep.Kind;
-import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.table.ManualClock;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.store.Stores;
+import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.TableFixture;

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.simulation;
 
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.FaultyStore;
-import dev.ledgerline.core.store.Resources;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;

@@ -1,12 +1,12 @@
 package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.StoreException;
-import dev.ledgerline.core.store.Stores;
 import dev.ledgerline.core.table.Ledger;
 import java.time.Duration;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package dev.ledgerline.core.simulation;
 
+import dev.ledgerline.core.disk.LocalDisk;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.FaultyStore;
-import dev.ledgerline.core.store.LocalDisk;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.ManualClock;
 import java.time.Duration;

@@ -3,6 +3,7 @@ package dev.ledgerline.core.snapshot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
@@ -12,7 +13,6 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep;
-import dev.ledgerline.core.store.TestResources;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.nio.ByteBuffer;

@@ -3,13 +3,13 @@ package dev.ledgerline.core.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
-import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.table.ManualClock;
 import java.util.ArrayList;
 import java.util.List;

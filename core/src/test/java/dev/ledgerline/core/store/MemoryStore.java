@@ -1,5 +1,6 @@
 package dev.ledgerline.core.store;
 
+import dev.ledgerline.core.disk.SortedNames;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -15,6 +15,7 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.verify.Inspector;
 import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -7,14 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.store.BlockCache;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep;
-import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.ArrayList;
 import java.util.List;

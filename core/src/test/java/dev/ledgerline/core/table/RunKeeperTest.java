@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.sort.ChangeBuilder;
-import dev.ledgerline.core.store.BlockCache;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreStep;
-import dev.ledgerline.core.store.TestResources;
 import java.io.ByteArrayInputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;

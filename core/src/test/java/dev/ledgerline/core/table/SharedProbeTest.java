@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep.Kind;
-import dev.ledgerline.core.store.TestResources;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.sort.ChangeBuilder;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.core.table.Model.Edit;
 import java.io.ByteArrayInputStream;
 import java.util.Random;

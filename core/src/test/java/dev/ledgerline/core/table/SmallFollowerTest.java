@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.store.TestResources;
 import org.junit.jupiter.api.Test;
 
 class SmallFollowerTest {

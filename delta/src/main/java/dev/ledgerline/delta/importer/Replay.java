@@ -1,13 +1,13 @@
 package dev.ledgerline.delta.importer;
 
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Runs;
-import dev.ledgerline.core.store.Resources;
-import dev.ledgerline.core.store.Spill;
 import dev.ledgerline.delta.log.LogFile;
 import dev.ledgerline.delta.log.Workers;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.ledgerline.delta.log;
 
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
-import dev.ledgerline.core.store.Resources;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;

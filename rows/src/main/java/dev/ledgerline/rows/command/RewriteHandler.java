@@ -3,7 +3,7 @@ package dev.ledgerline.rows.command;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.TaskHandler;
-import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.rows.rewrite.Task;
 
 /** Lets a worker take the tasks of {@code merge} and {@code delete}. */

@@ -1,7 +1,7 @@
 package dev.ledgerline.server.monitor;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.store.LocalDisk;
+import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Role;

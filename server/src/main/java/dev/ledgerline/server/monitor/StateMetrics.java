@@ -1,8 +1,8 @@
 package dev.ledgerline.server.monitor;
 
+import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.memory.Cache;
-import dev.ledgerline.core.store.LocalDisk;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.TableStatus;
 import dev.ledgerline.server.admission.Lane;

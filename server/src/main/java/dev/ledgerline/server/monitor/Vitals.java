@@ -1,7 +1,7 @@
 package dev.ledgerline.server.monitor;
 
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.store.Resources;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.BufferBudget;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.ledgerline.server.routes;
 
-import dev.ledgerline.core.store.Resources;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Route;

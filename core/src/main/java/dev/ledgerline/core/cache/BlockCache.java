@@ -1,0 +1,144 @@
+package dev.ledgerline.core.cache;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.ledgerline.core.disk.LocalDisk;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.disk.SpilledUpload;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.WaitingThreads;
+import dev.ledgerline.core.store.Deletion;
+import dev.ledgerline.core.store.ForwardingStore;
+import dev.ledgerline.core.store.Names;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Upload;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * Puts the local disk in front of any store's ranged reads and uploads. Whole reads, sizes and listings pass it by, so
+ * it never decides whether an object exists. What is decoded from the bytes lives in the process's memory cache.
+ * Thread-safe.
+ */
+public final class BlockCache extends ForwardingStore {
+    /** What all folders of one cache, and their objects, have in common. */
+    static final class Shared {
+        /** What is known of an object takes about a kilobyte, and all of it a quarter of the memory cache's size. */
+        private static final int MEMORY_CACHE_BYTES_PER_OBJECT = 4 << 10;
+
+        final Platform platform;
+        final LocalDisk disk;
+
+        /** For blocks that a caller is waiting for. */
+        final WaitingThreads fetchers;
+
+        private final RecentObjects recent;
+        private final WaitingThreads foregroundReaders;
+        private final WaitingThreads backgroundReaders;
+        private final Cache<String, CachedObject> objects;
+
+        Shared(Resources resources) {
+            this.platform = resources.platform();
+            this.disk = resources.disk();
+            int calls = resources.io().mostCalls();
+            this.fetchers = new WaitingThreads(platform, calls / 2);
+            this.recent = new RecentObjects(resources);
+            this.foregroundReaders = new WaitingThreads(platform, calls / 8);
+            this.backgroundReaders = new WaitingThreads(platform, calls / 8);
+            this.objects = Caffeine.newBuilder()
+                    .executor(Runnable::run)
+                    .maximumSize(resources.cache().capacityBytes() / MEMORY_CACHE_BYTES_PER_OBJECT)
+                    .<String, CachedObject>removalListener((location, object, cause) -> {
+                        if (object != null) {
+                            object.retire();
+                        }
+                    })
+                    .build();
+        }
+
+        /** For reading ahead. Those of the background may be held back, and must not hold up the others. */
+        WaitingThreads readers() {
+            return IoClass.current().isBackground() ? backgroundReaders : foregroundReaders;
+        }
+    }
+
+    private final Shared shared;
+    private final String prefix;
+
+    public BlockCache(Store inner, Resources resources) {
+        this(inner, new Shared(resources));
+    }
+
+    private BlockCache(Store inner, Shared shared) {
+        super(inner);
+        this.shared = shared;
+        this.prefix = inner.location() + "/";
+    }
+
+    @Override
+    public void read(String name, long offset, byte[] into, int at, int length) {
+        object(name).readStored(offset, into, at, length);
+    }
+
+    /** What this process has written it need not fetch. */
+    @Override
+    public Upload upload(String name) {
+        return new SpilledUpload(
+                inner, Names.checked(name), shared.disk, copy -> object(name).adopt(copy), () -> {});
+    }
+
+    @Override
+    public void distrust(String name) {
+        CachedObject known = shared.objects.asMap().remove(prefix + name);
+        LocalCopy kept = LocalCopy.findKept(shared.disk, prefix + name);
+        if (known != null) {
+            known.retire();
+        }
+        if (kept != null) {
+            kept.file().delete();
+        }
+        inner.distrust(name);
+    }
+
+    @Override
+    public boolean delete(List<String> names) {
+        boolean settled = inner.delete(names);
+        names.forEach(this::distrust);
+        return settled;
+    }
+
+    @Override
+    public Deletion aimAt(List<String> names) {
+        return inner.aimAt(names).through(deleting -> {
+            deleting.run();
+            names.forEach(this::distrust);
+        });
+    }
+
+    @Override
+    public Store under(String folder) {
+        return new BlockCache(inner.under(folder), shared);
+    }
+
+    /** Shared by all folders. Only those who may do without the store's word look here. */
+    public RecentObjects recent() {
+        return shared.recent;
+    }
+
+    /** Runs requests that a caller is waiting for side by side, on threads that background work does not tie up. */
+    public void fetchSideBySide(int count, IntConsumer request) {
+        shared.fetchers.forEach(count, request);
+    }
+
+    /** Drops an object's blocks, so that {@link #read} asks the store again. What is kept of it stays. */
+    public void forgetBlocks(String name) {
+        shared.objects.invalidate(prefix + name);
+    }
+
+    /** Asks the store nothing. */
+    public CachedObject object(String name) {
+        return shared.objects.get(
+                prefix + name, location -> new CachedObject(inner, Names.checked(name), location, shared));
+    }
+}

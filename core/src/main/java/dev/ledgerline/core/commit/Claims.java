@@ -1,0 +1,158 @@
+package dev.ledgerline.core.commit;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.log.DatedRun;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Layout;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.sequence.Proposal;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.PathSet;
+import dev.ledgerline.core.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The sequencer's side of vacuum. Each step may be asked for twice. Thread-safe. */
+public final class Claims {
+    private final TableLog table;
+
+    public Claims(TableLog table) {
+        this.table = table;
+    }
+
+    /**
+     * Exchanges expired removal records for a claim on the dead paths among them, or spent claims for one that holds
+     * their paths and more. A tombstone takes the place of those of {@code consumed} that are left, and is never refused.
+     *
+     * @throws LedgerlineException {@code conflict} if one of the paths has been added or removed again, or the records
+     *     have changed
+     */
+    public void claim(List<RunId> consumed, @Nullable RunRef dead) {
+        table.sequencer()
+                .submit(
+                        dead != null && Claim.of(dead).isTombstone()
+                                ? draft -> withTombstone(draft, consumed, Claim.of(dead))
+                                : new NewClaim(consumed, dead));
+    }
+
+    /** The time by which a claim's records must have expired. */
+    public long nowMillis() {
+        return table.clock().earliestMillis();
+    }
+
+    private List<Entry> withTombstone(TableState draft, List<RunId> replaced, Claim tombstone) {
+        List<Claim> claims =
+                new ArrayList<>(draft.requireTable(table.name()).layout().claims());
+        if (claims.contains(tombstone)) {
+            return List.of();
+        }
+        TableLog.requireFresh(draft, tombstone.ref().id().bornSlot());
+        claims.removeIf(claim -> replaced.contains(claim.ref().id()));
+        claims.add(tombstone);
+        return List.of(new Entry.Claimed(List.of(), claims, 0));
+    }
+
+    /** Lets the caller finish another vacuum's claim. Returns false if that one has finished it. */
+    public boolean share(RunId id) {
+        AtomicBoolean shared = new AtomicBoolean();
+        change(id, claim -> {
+            shared.set(claim.status() != Claim.Status.SPENT);
+            return shared.get() ? new Claim(claim.ref(), Claim.Status.SHARED) : claim;
+        });
+        return shared.get();
+    }
+
+    /** Notes that the claim's files are gone, or drops a tombstone. */
+    public void finish(RunId id) {
+        change(
+                id,
+                claim -> claim.status() == Claim.Status.OWNED || claim.isTombstone()
+                        ? null
+                        : new Claim(claim.ref(), Claim.Status.SPENT));
+    }
+
+    private void change(RunId id, Function<Claim, @Nullable Claim> next) {
+        table.sequencer().submit(draft -> {
+            List<Claim> claims = draft.layout().claims().stream()
+                    .flatMap(claim -> Stream.ofNullable(claim.ref().id().equals(id) ? next.apply(claim) : claim))
+                    .toList();
+            return claims.equals(draft.layout().claims())
+                    ? List.of()
+                    : List.of(new Entry.Claimed(List.of(), claims, 0));
+        });
+    }
+
+    private final class NewClaim implements Proposal {
+        private final List<RunId> consumed;
+        private final @Nullable RunRef dead;
+        private final PathSet paths;
+        private final long startMillis = nowMillis();
+
+        NewClaim(List<RunId> consumed, @Nullable RunRef dead) {
+            this.consumed = consumed;
+            this.dead = dead;
+            this.paths = PathSet.of(table.storage(), Stream.ofNullable(dead).toList());
+        }
+
+        @Override
+        public void prepare(TableState recent) {
+            if (dead != null && TableLog.isFresh(recent, dead.id().bornSlot())) {
+                isInUse(recent);
+            }
+        }
+
+        @Override
+        public boolean isPreparedFor(TableState draft) {
+            return paths.probesLeft(draft.files()) <= QUICK_PROBES;
+        }
+
+        @Override
+        public List<Entry> decide(TableState draft) {
+            Layout layout = draft.requireTable(table.name()).layout();
+            if (layout.claims().stream().anyMatch(claim -> claim.ref().equals(dead))) {
+                return List.of();
+            }
+            List<Claim> claims = new ArrayList<>(layout.claims());
+            if (dead != null) {
+                TableLog.requireFresh(draft, dead.id().bornSlot());
+                claims.removeIf(claim -> claim.status() == Claim.Status.SPENT
+                        && consumed.contains(claim.ref().id()));
+            }
+            List<DatedRun> records = layout.removals().stream()
+                    .filter(run -> consumed.contains(run.id()))
+                    .toList();
+            int found = records.size() + layout.claims().size() - claims.size();
+            long oldestVersion =
+                    records.stream().mapToLong(DatedRun::newestVersion).max().orElse(0);
+            if (found < consumed.size() || !mayGo(records, oldestVersion, draft) || isInUse(draft)) {
+                throw LedgerlineException.conflict(
+                        "The table changed under the vacuum. Run it again.", draft.version());
+            }
+            if (dead != null) {
+                claims.add(Claim.of(dead));
+            }
+            return List.of(new Entry.Claimed(DatedRun.ids(records), claims, oldestVersion));
+        }
+
+        /** Whether neither retention nor a merge needs the versions before {@code oldestVersion}. */
+        private boolean mayGo(List<DatedRun> records, long oldestVersion, TableState draft) {
+            Duration retention = draft.definition().retention();
+            return records.stream().allMatch(run -> run.hasExpired(retention, startMillis))
+                    && draft.merges().stream().noneMatch(merge -> merge.readVersion() < oldestVersion);
+        }
+
+        private boolean isInUse(TableState state) {
+            List<DatedRun> others = state.layout().removals().stream()
+                    .filter(run -> !consumed.contains(run.id()))
+                    .toList();
+            return !paths.liveRowsIn(state.files()).isEmpty() || paths.meets(DatedRun.refs(others));
+        }
+    }
+}

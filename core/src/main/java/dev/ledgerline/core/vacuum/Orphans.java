@@ -1,0 +1,111 @@
+package dev.ledgerline.core.vacuum;
+
+import dev.ledgerline.core.cluster.Request;
+import dev.ledgerline.core.cluster.Router;
+import dev.ledgerline.core.run.KeyMerge;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Store;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The part of a vacuum that deletes the files which a writer noted and never committed. That writer may only be paused,
+ * so their paths are claimed for good: its commit is then refused, however late it comes.
+ */
+final class Orphans {
+    /** A round writes three log entries, so it takes in many small notes, such as those of a Spark job's tasks. */
+    private static final int NOTES_PER_ROUND = 1_000;
+
+    private static final int PATHS_PER_ROUND = 8_000;
+
+    private final TableLog table;
+    private final Storage storage;
+    private final Store dataFiles;
+    private final Router router;
+    private final WriteNotes notes;
+
+    Orphans(TableLog table, Store dataFiles, Router router) {
+        this.table = table;
+        this.storage = table.storage();
+        this.dataFiles = dataFiles;
+        this.router = router;
+        this.notes = new WriteNotes(dataFiles, storage.platform());
+    }
+
+    /** Hands {@code delete} the files that may go, a batch at a time. A dry run leaves the log and the notes alone. */
+    void run(boolean dryRun, Consumer<List<String>> delete) {
+        long nowMillis = table.clock().earliestMillis();
+        List<String> overdue = notes.overdue(nowMillis, "", NOTES_PER_ROUND);
+        while (!overdue.isEmpty()) {
+            TableState state = table.current();
+            Set<String> noted = new HashSet<>();
+            int taken = 0;
+            while (taken < overdue.size() && noted.size() < PATHS_PER_ROUND) {
+                noted.addAll(notes.pathsIn(overdue.get(taken++), state.id()));
+            }
+            round(noted, state, dryRun, delete);
+            if (!dryRun) {
+                new OwnFolder(table.log().origin(), dataFiles).delete(overdue.subList(0, taken));
+            }
+            overdue = notes.overdue(nowMillis, overdue.get(taken - 1), NOTES_PER_ROUND);
+        }
+    }
+
+    private void round(Set<String> noted, TableState state, boolean dryRun, Consumer<List<String>> delete) {
+        if (noted.isEmpty()) {
+            return;
+        }
+        try (DeadFiles deadFiles = new DeadFiles(storage)) {
+            MaskedRun dead = deadFiles.unknownAmong(noted, state);
+            if (dead.liveRows() == 0) {
+                return;
+            }
+            if (dryRun) {
+                delete.accept(storedAmong(pathsOf(dead)));
+                return;
+            }
+            RunRef claim = new LastingClaims(storage, router).make(dead, state);
+            List<String> paths = pathsOf(dead);
+            delete.accept(storedAmong(paths));
+            removeHalfWritten(paths);
+            router.send(new Request.FinishClaim(claim.id()));
+        }
+    }
+
+    private List<String> storedAmong(List<String> paths) {
+        boolean[] stored = new boolean[paths.size()];
+        storage.resources().cores().forEachBlocking(stored.length, i -> stored[i] = dataFiles.size(paths.get(i)) >= 0);
+        List<String> found = new ArrayList<>();
+        List<String> absent = new ArrayList<>();
+        for (int i = 0; i < stored.length; i++) {
+            (stored[i] ? found : absent).add(paths.get(i));
+        }
+        found.addAll(HiddenFiles.among(absent, dataFiles, storage.resources().cores()));
+        return found;
+    }
+
+    /** A directory store removes the temporary files of dead writers from each folder that it lists. */
+    private void removeHalfWritten(List<String> paths) {
+        if (!dataFiles.isRemote()) {
+            paths.stream()
+                    .map(path -> path.substring(0, path.lastIndexOf('/') + 1))
+                    .distinct()
+                    .forEach(dataFiles::folders);
+        }
+    }
+
+    private List<String> pathsOf(MaskedRun run) {
+        List<String> paths = new ArrayList<>();
+        for (KeyMerge entries = new KeyMerge(List.of(run), 1 << 16); entries.advance(); ) {
+            paths.add(entries.cursor().path());
+        }
+        return LinkedFolders.leaveOut(paths, dataFiles);
+    }
+}

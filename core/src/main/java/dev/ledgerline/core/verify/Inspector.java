@@ -1,0 +1,62 @@
+package dev.ledgerline.core.verify;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.envelope.Printout;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.merge.MergePlan;
+import dev.ledgerline.core.run.RunDump;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.snapshot.Snapshot;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Prints any object under a table's {@code _ledgerline} folder readably. */
+public final class Inspector {
+    private Inspector() {}
+
+    /** Shows at most {@code mostRows} rows of a run's part. */
+    public static void describe(Store store, String name, int mostRows, Consumer<String> lines) {
+        if (RunId.ofObject(name) != null && name.matches(".*\\.(\\d+|manifest)(-copy)?")) {
+            new RunDump(lines, mostRows).object(store, name);
+            return;
+        }
+        byte[] bytes = store.read(name);
+        if (bytes == null) {
+            throw LedgerlineException.notFound("There is no object " + name + " in " + store.location() + ".");
+        }
+        if (name.startsWith(Storage.ICEBERG_FOLDER)) {
+            lines.accept(
+                    "A file in Iceberg's format, " + bytes.length + " bytes. It is written again if it is absent.");
+            if (name.endsWith(".json")) {
+                new String(bytes, StandardCharsets.UTF_8).lines().forEach(lines);
+            }
+            return;
+        }
+        Envelope kind = Envelope.kindOf(bytes);
+        if (kind == null) {
+            throw new CorruptException(name, "it does not begin as Ledgerline's objects do");
+        }
+        lines.accept(kind + ", " + bytes.length + " bytes");
+        Printout.json(kind.open(name, bytes, contentOf(kind))).lines().forEach(lines);
+    }
+
+    private static Class<?> contentOf(Envelope kind) {
+        return switch (kind) {
+            case SLOT -> Slot.class;
+            case ROOT -> TableState.class;
+            case FLOOR, MARKER -> Long.class;
+            case DEAD_ROWS -> RoaringBitmap.class;
+            case MERGE_PLAN -> MergePlan.class;
+            case TASK_RESULT -> Change.class;
+            case COMPACTION -> Snapshot.class;
+            case USE, WITNESS, MESSAGE -> Object.class;
+        };
+    }
+}

@@ -1,0 +1,2 @@
+/** Checks a stored table, and prints its objects. */
+package dev.ledgerline.core.verify;

@@ -1,0 +1,75 @@
+package dev.ledgerline.bench.command;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.bench.Lines;
+import dev.ledgerline.bench.model.Arrivals;
+import dev.ledgerline.bench.model.TableSpec;
+import dev.ledgerline.bench.model.Windows;
+import dev.ledgerline.bench.parts.Timing;
+import dev.ledgerline.bench.synth.Synthesizer;
+import dev.ledgerline.command.LocalOptions;
+import dev.ledgerline.command.Period;
+import dev.ledgerline.command.StoreOption;
+import dev.ledgerline.core.disk.Resources;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "synth",
+        description = {
+            "Write a synthetic shipment table straight into a store, with 20 days of history that end now.",
+            "It names data files but creates none. At 40 columns it takes about 450 bytes for each live file."
+        })
+public final class SynthCommand extends ReportingCommand {
+    @Parameters(paramLabel = "TABLE", description = "The new table's name.")
+    private String table = "";
+
+    @Mixin
+    private StoreOption store = new StoreOption();
+
+    @Option(
+            names = "--files",
+            paramLabel = "N",
+            required = true,
+            converter = Count.class,
+            description = "Live files, such as 60M.")
+    private long files;
+
+    @Mixin
+    private ShapeOptions shape = new ShapeOptions();
+
+    @Option(
+            names = "--retention",
+            paramLabel = "PERIOD",
+            converter = Period.class,
+            description = "Longer than the history, so that no removal record has expired (default: 60d).")
+    private Duration retention = Synthesizer.RETENTION;
+
+    @Mixin
+    private LocalOptions local = new LocalOptions();
+
+    @Override
+    public Integer call() {
+        TableSpec spec = shape.spec(files);
+        if (retention.toDays() <= Arrivals.DAYS) {
+            throw LedgerlineException.badRequest("--retention must cover the " + Arrivals.DAYS
+                    + " days of history. Shorten it afterwards with `alter`.");
+        }
+        try (Resources resources = local.open()) {
+            double seconds =
+                    Timing.seconds(() -> Synthesizer.write(spec, store.location(), table, retention, resources));
+            Lines.print(
+                    out(),
+                    "Wrote %s: %,d live files and %,d removal records at version %d, in %.1f s",
+                    table,
+                    spec.files(),
+                    spec.removed(),
+                    new Windows(spec).lastVersion(),
+                    seconds);
+        }
+        return 0;
+    }
+}

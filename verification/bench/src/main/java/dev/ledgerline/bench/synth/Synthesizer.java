@@ -1,0 +1,138 @@
+package dev.ledgerline.bench.synth;
+
+import dev.ledgerline.bench.Threads;
+import dev.ledgerline.bench.model.Arrivals;
+import dev.ledgerline.bench.model.FileNumbers;
+import dev.ledgerline.bench.model.Hashes;
+import dev.ledgerline.bench.model.Shipments;
+import dev.ledgerline.bench.model.TableSpec;
+import dev.ledgerline.bench.model.Windows;
+import dev.ledgerline.bench.model.Windows.Window;
+import dev.ledgerline.command.Progress;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.replay.CompactionPolicy;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.snapshot.Rows;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.table.TableSeeder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Writes a whole synthetic table: its {@link Windows} in parallel, then their commits in order, ending now. */
+public final class Synthesizer {
+    /** Well beyond the history, so that no removal record expires while the table is in use. */
+    public static final Duration RETENTION = Duration.ofDays(60);
+
+    /** A generator's batch, and a run writer with the part that it is building. */
+    private static final long WRITER_BYTES = 192L << 20;
+
+    private record WindowRuns(
+            List<RunRef> adds, List<RunRef> deadRows, List<Rows> deadPositions, List<RunRef> dropped) {
+        static final WindowRuns NONE = new WindowRuns(List.of(), List.of(), List.of(), List.of());
+    }
+
+    private final Shipments table;
+    private final Windows windows;
+    private final LongConsumer progress;
+    private final Instant createdAt =
+            Instant.now().minus(Duration.ofDays(Arrivals.DAYS)).minusSeconds(60);
+
+    private Synthesizer(TableSpec spec, LongConsumer progress) {
+        this.table = new Shipments(spec);
+        this.windows = new Windows(spec);
+        this.progress = progress;
+    }
+
+    /** The size that compaction gives the largest runs of a table with this many live files. */
+    public static int runRows(long files) {
+        return CompactionPolicy.largestRunRows(files);
+    }
+
+    public static void write(TableSpec spec, String store, String name, Duration retention, Resources resources) {
+        try (Progress progress = Progress.start("Writing " + name, spec.rows() + spec.removed(), "rows")) {
+            Store root = Stores.open(store, resources);
+            new Synthesizer(spec, progress::add).write(root, name, retention, resources);
+            new Inventory(root, name).take();
+        }
+    }
+
+    private void write(Store root, String name, Duration retention, Resources resources) {
+        TableSeeder seeder = TableSeeder.create(
+                root, resources, name, table.spec().definition().withRetention(retention), createdAt);
+        // Without a cache, which would fill the local disk with what is not read again.
+        Runs runs = new Runs(Stores.open(root.location()).under(name).under(Storage.FOLDER), resources);
+        long bornSlot = seeder.bornSlot();
+        try (Threads threads = new Threads("synth", threadCount(root))) {
+            List<Future<WindowRuns>> written = windows.all().stream()
+                    .map(window ->
+                            threads.submit(() -> writeRuns(window, new RunGenerator(table, runs, bornSlot, progress))))
+                    .toList();
+            WindowRuns previous = WindowRuns.NONE;
+            for (int index = 0; index < written.size(); index++) {
+                WindowRuns next = Threads.await(written.get(index));
+                commit(previous, next, windows.all().get(index).to(), seeder);
+                previous = next;
+            }
+            commit(previous, WindowRuns.NONE, table.spec().rows(), seeder);
+        }
+        seeder.finish();
+    }
+
+    private void commit(WindowRuns previous, WindowRuns next, long position, TableSeeder seeder) {
+        Instant time = createdAt.plusMillis(table.arrivals().arrivalMillis(position) - Arrivals.START_MILLIS);
+        List<RunRef> removes = Stream.concat(previous.deadRows().stream(), next.dropped().stream())
+                .toList();
+        seeder.commit(
+                new Change(next.adds(), removes, true, Hashes.of(table.spec().seed(), position)),
+                previous.deadPositions(),
+                time);
+    }
+
+    private WindowRuns writeRuns(Window window, RunGenerator generator) {
+        List<RunRef> dropped = generator.removes(sorted(droppedFiles(window)));
+        long[] files = sorted(LongStream.range(window.from(), window.to()));
+        List<RunRef> adds = generator.adds(files);
+        int[] dead = IntStream.range(0, files.length)
+                .filter(row -> table.isDeadRow(files[row]))
+                .toArray();
+        return new WindowRuns(
+                adds,
+                generator.removes(
+                        Arrays.stream(dead).mapToLong(row -> files[row]).toArray()),
+                dead.length == 0 ? List.of() : List.of(new Rows(adds.get(0).id(), RoaringBitmap.bitmapOf(dead))),
+                dropped);
+    }
+
+    private static LongStream droppedFiles(Window window) {
+        long positions = window.to() - window.from();
+        return LongStream.range(0, window.droppedFiles())
+                .map(file -> FileNumbers.dropped(window.from() + file % positions, file / positions));
+    }
+
+    private long[] sorted(LongStream numbers) {
+        return PathOrder.sorted(numbers.toArray(), table.names());
+    }
+
+    /** One for each core, and another while that waits for a remote store; or as many as half the heap holds. */
+    private int threadCount(Store store) {
+        long mostFiles = windows.all().stream()
+                .mapToLong(window -> Math.max(window.to() - window.from(), window.droppedFiles()))
+                .max()
+                .orElseThrow();
+        long fitting = Runtime.getRuntime().maxMemory() / 2 / (WRITER_BYTES + mostFiles * PathOrder.BYTES_PER_FILE);
+        return (int) Math.max(
+                1, Math.min(fitting, Runtime.getRuntime().availableProcessors() * (store.isRemote() ? 2L : 1L)));
+    }
+}
