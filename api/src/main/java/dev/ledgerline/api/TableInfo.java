@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public record TableInfo(
         Duration retention,
         Duration keyRetention,
         @Nullable String root,
+        Map<String, String> properties,
         String id,
         String location,
         long slot,
@@ -45,6 +47,10 @@ public record TableInfo(
 
     /** A create whose idempotency key begins with this makes a table whose id does too. */
     public static final String AWAITS_ROWS = "awaits-rows-";
+
+    public TableInfo {
+        properties = Objects.requireNonNullElse(properties, Map.of());
+    }
 
     public TableInfo(
             long version,
@@ -71,6 +77,7 @@ public record TableInfo(
                 definition.retention(),
                 definition.keyRetention(),
                 definition.root(),
+                definition.properties(),
                 id,
                 location,
                 slot,
@@ -85,6 +92,6 @@ public record TableInfo(
     }
 
     public TableDefinition definition() {
-        return new TableDefinition(schema, partitionBy, checkpointInterval, retention, keyRetention, root);
+        return new TableDefinition(schema, partitionBy, checkpointInterval, retention, keyRetention, root, properties);
     }
 }

@@ -8,7 +8,9 @@ import dev.ledgerline.command.Period;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,6 +28,15 @@ final class AlterCommand extends TableCommand {
             description = "How long old versions stay readable, such as 30d.")
     private @Nullable Duration retention;
 
+    @Option(
+            names = "--property",
+            paramLabel = "NAME=VALUE",
+            description = "Sets a property, such as isolation=serializable.")
+    private Map<String, String> properties = new LinkedHashMap<>();
+
+    @Option(names = "--unset-property", paramLabel = "NAME", description = "Removes a property.")
+    private List<String> unset = new ArrayList<>();
+
     @Mixin
     private KeyOption key = new KeyOption();
 
@@ -34,12 +45,16 @@ final class AlterCommand extends TableCommand {
 
     @Override
     void run(TableClient table) throws IOException {
-        if (columns.isEmpty() && retention == null) {
-            throw LedgerlineException.badRequest("Say what to change, with --add-column or --retention.");
+        Map<String, @Nullable String> changes = new LinkedHashMap<>();
+        unset.forEach(name -> changes.put(name, null));
+        changes.putAll(properties);
+        if (columns.isEmpty() && retention == null && changes.isEmpty()) {
+            throw LedgerlineException.badRequest("Say what to change, with --add-column, --retention or --property.");
         }
         List<Field> added =
                 columns.stream().flatMap(text -> Columns.parse(text).stream()).toList();
         output.printVersion(
-                "Altered " + table.name() + " in", table.alter(new TableChange(added, retention), key.value()));
+                "Altered " + table.name() + " in",
+                table.alter(new TableChange(added, retention, changes), key.value()));
     }
 }

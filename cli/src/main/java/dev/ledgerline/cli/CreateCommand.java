@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,12 @@ final class CreateCommand implements Callable<Integer> {
             description = "How long old versions stay readable (7d).")
     private @Nullable Duration retention;
 
+    @Option(
+            names = "--property",
+            paramLabel = "NAME=VALUE",
+            description = "A property, such as isolation=serializable.")
+    private Map<String, String> properties = new LinkedHashMap<>();
+
     @Mixin
     private CoordinatorOptions coordinators = new CoordinatorOptions();
 
@@ -75,7 +83,8 @@ final class CreateCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(checkpointInterval, base.checkpointInterval()),
                 Objects.requireNonNullElse(retention, base.retention()),
                 base.keyRetention(),
-                base.root());
+                base.root(),
+                base.withProperties(properties).properties());
     }
 
     private TableDefinition base() throws IOException {

@@ -36,6 +36,7 @@ final class DescribeCommand extends TableCommand {
                 .row("Retention", Periods.text(info.retention()))
                 .row("Location", info.location())
                 .row("Sequencer", info.sequencer());
+        info.properties().forEach((name, value) -> summary.row("Property", name + "=" + value));
         return info.root() == null ? summary : summary.row("Imported from", info.root());
     }
 

@@ -105,6 +105,22 @@ class CommandsTest {
     }
 
     @Test
+    void propertiesAreSetByCreateAndChangedByAlter() throws IOException {
+        String other = table + "_properties";
+        product.output("create", other, "--schema", "id long", "--property", "owner=a=b", "--property", "tier=gold");
+        product.output("alter", other, "--property", "isolation=serializable", "--unset-property", "tier");
+        product.output("alter", other, "--add-column", "note string");
+
+        assertThat(product.output("describe", other, "--json"))
+                .contains("\"properties\":{\"isolation\":\"serializable\",\"owner\":\"a=b\"}");
+        assertThat(product.output("describe", other, "--version", "0")).contains("owner=a=b", "tier=gold");
+        assertThat(product.run("alter", other, "--property", "isolation=serialisable")
+                        .status())
+                .isNotZero();
+        product.output("drop", other);
+    }
+
+    @Test
     void aRestoreOrAlterationIsKnownAgainByItsKey() throws IOException {
         String[] restore = {"restore", table, "--version", "1", "--idempotency-key", "undo", "--json"};
         String[] alter = {"alter", table, "--retention", "1s", "--idempotency-key", "shorten", "--json"};

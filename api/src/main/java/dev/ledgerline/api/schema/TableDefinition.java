@@ -7,6 +7,7 @@ import dev.ledgerline.api.LedgerlineException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param retention how long old versions and removal records are kept
  * @param keyRetention how long idempotency keys are honoured
  * @param root the read-only folder that holds imported files
+ * @param properties see {@link TableProperties}
  */
 public record TableDefinition(
         List<Field> schema,
@@ -24,7 +26,8 @@ public record TableDefinition(
         int checkpointInterval,
         Duration retention,
         Duration keyRetention,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String root) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String root,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> properties) {
     public static final int DEFAULT_CHECKPOINT_INTERVAL = 100;
     public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
     public static final Duration DEFAULT_KEY_RETENTION = Duration.ofHours(24);
@@ -42,11 +45,23 @@ public record TableDefinition(
         SchemaRules.checkSettings(checkpointInterval, retention, keyRetention);
         schema = StoredNames.apart(schema);
         partitionBy = List.copyOf(partitionBy);
+        properties = TableProperties.checked(properties);
+    }
+
+    /** A definition without properties. */
+    public TableDefinition(
+            List<Field> schema,
+            List<String> partitionBy,
+            int checkpointInterval,
+            Duration retention,
+            Duration keyRetention,
+            @Nullable String root) {
+        this(schema, partitionBy, checkpointInterval, retention, keyRetention, root, Map.of());
     }
 
     /** A definition with default settings. */
     public static TableDefinition of(List<Field> schema, List<String> partitionBy) {
-        return fromJson(schema, partitionBy, null, null, null, null);
+        return fromJson(schema, partitionBy, null, null, null, null, null);
     }
 
     @JsonCreator
@@ -56,7 +71,8 @@ public record TableDefinition(
             @JsonProperty("checkpointInterval") @Nullable Integer checkpointInterval,
             @JsonProperty("retention") @Nullable Duration retention,
             @JsonProperty("keyRetention") @Nullable Duration keyRetention,
-            @JsonProperty("root") @Nullable String root) {
+            @JsonProperty("root") @Nullable String root,
+            @JsonProperty("properties") @Nullable Map<String, String> properties) {
         if (schema == null) {
             throw LedgerlineException.badRequest(
                     "A table needs a \"schema\": a list such as [{\"name\":\"id\",\"type\":\"long\"}].");
@@ -67,7 +83,8 @@ public record TableDefinition(
                 Objects.requireNonNullElse(checkpointInterval, DEFAULT_CHECKPOINT_INTERVAL),
                 Objects.requireNonNullElse(retention, DEFAULT_RETENTION),
                 Objects.requireNonNullElse(keyRetention, DEFAULT_KEY_RETENTION),
-                root);
+                root,
+                Objects.requireNonNullElse(properties, Map.of()));
     }
 
     /** Every leaf, partition columns included, depth first. Added columns only append. Computed on each call. */
@@ -93,7 +110,7 @@ public record TableDefinition(
     public TableDefinition withColumns(List<Field> added) {
         List<Field> columns = new ArrayList<>(schema);
         columns.addAll(added);
-        return new TableDefinition(columns, partitionBy, checkpointInterval, retention, keyRetention, root);
+        return new TableDefinition(columns, partitionBy, checkpointInterval, retention, keyRetention, root, properties);
     }
 
     /** What the table with this id becomes by gaining columns, each of which gets storage of its own. */
@@ -116,19 +133,32 @@ public record TableDefinition(
     }
 
     public TableDefinition withCheckpointInterval(int interval) {
-        return new TableDefinition(schema, partitionBy, interval, retention, keyRetention, root);
+        return new TableDefinition(schema, partitionBy, interval, retention, keyRetention, root, properties);
     }
 
     public TableDefinition withRetention(Duration period) {
-        return new TableDefinition(schema, partitionBy, checkpointInterval, period, keyRetention, root);
+        return new TableDefinition(schema, partitionBy, checkpointInterval, period, keyRetention, root, properties);
     }
 
     public TableDefinition withKeyRetention(Duration period) {
-        return new TableDefinition(schema, partitionBy, checkpointInterval, retention, period, root);
+        return new TableDefinition(schema, partitionBy, checkpointInterval, retention, period, root, properties);
     }
 
     public TableDefinition withRoot(@Nullable String folder) {
-        return new TableDefinition(schema, partitionBy, checkpointInterval, retention, keyRetention, folder);
+        return new TableDefinition(
+                schema, partitionBy, checkpointInterval, retention, keyRetention, folder, properties);
+    }
+
+    /** This definition with these properties set, and without those whose value is null. */
+    public TableDefinition withProperties(Map<String, ? extends @Nullable String> changes) {
+        return new TableDefinition(
+                schema,
+                partitionBy,
+                checkpointInterval,
+                retention,
+                keyRetention,
+                root,
+                TableProperties.changed(properties, changes));
     }
 
     private static void collectLeaves(List<Field> fields, List<String> path, List<Leaf> leaves) {

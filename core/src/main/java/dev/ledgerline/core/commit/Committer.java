@@ -335,6 +335,9 @@ public final class Committer {
                 return null;
             }
             TableDefinition wider = draft.definition();
+            if (!how.properties().isEmpty()) {
+                wider = wider.withProperties(how.properties());
+            }
             if (!how.addColumns().isEmpty()) {
                 wider = wider.gaining(how.addColumns(), draft.id());
                 requireCreatable(wider);

@@ -163,8 +163,10 @@ final class Commits {
     }
 
     long alter(TableChange change, CommitOptions options) {
-        if (change.addColumns().isEmpty() && change.retention() == null) {
-            throw LedgerlineException.badRequest("Give columns to add, a retention, or both.");
+        if (change.addColumns().isEmpty()
+                && change.retention() == null
+                && change.properties().isEmpty()) {
+            throw LedgerlineException.badRequest("Give columns to add, a retention or properties.");
         }
         CommitRequest request = CommitRequest.of(table.current().id(), Change.EMPTY, options, storage.platform());
         return versionOf(request.altering(change));

@@ -1,0 +1,63 @@
+package dev.ledgerline.api.schema;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.MergeRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A table's named texts. Ledgerline gives a meaning to those named here, and keeps any others as they are. */
+public final class TableProperties {
+    /** {@code serializable}, or {@code default}: the isolation of Spark's statements that ask for none. */
+    public static final String ISOLATION = "isolation";
+
+    public static final int MAX_COUNT = 100;
+    public static final int MAX_VALUE_LENGTH = 1024;
+
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
+
+    private TableProperties() {}
+
+    /** An immutable copy in the order of the names, so that equal properties have the same JSON. */
+    static Map<String, String> checked(Map<String, String> properties) {
+        if (properties.size() > MAX_COUNT) {
+            throw LedgerlineException.tooLarge("A table has at most " + MAX_COUNT + " properties.");
+        }
+        properties.forEach(TableProperties::check);
+        return properties.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(properties));
+    }
+
+    static Map<String, String> changed(
+            Map<String, String> properties, Map<String, ? extends @Nullable String> changes) {
+        Map<String, String> next = new TreeMap<>(properties);
+        changes.forEach((name, value) -> {
+            if (value == null) {
+                next.remove(name);
+            } else {
+                next.put(name, value);
+            }
+        });
+        return next;
+    }
+
+    private static void check(String name, @Nullable String value) {
+        if (!NAME.matcher(name).matches()) {
+            throw LedgerlineException.badRequest(
+                    "A property's name must have 1 to 128 ASCII letters, digits, dots, dashes and underscores.");
+        }
+        if (value == null
+                || value.length() > MAX_VALUE_LENGTH
+                || !StandardCharsets.UTF_8.newEncoder().canEncode(value)) {
+            throw LedgerlineException.badRequest(
+                    "The property " + name + " needs a text of at most " + MAX_VALUE_LENGTH + " whole characters.");
+        }
+        if (name.equalsIgnoreCase(ISOLATION)
+                && !(name.equals(ISOLATION) && (value.equals(MergeRequest.SERIALIZABLE) || value.equals("default")))) {
+            throw LedgerlineException.badRequest(
+                    "Give the isolation as isolation=serializable or isolation=default, in lower case.");
+        }
+    }
+}
