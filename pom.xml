@@ -19,6 +19,7 @@
     <module>api</module>
     <module>client</module>
     <module>core</module>
+    <module>parquet</module>
     <module>s3</module>
     <module>server</module>
     <module>command</module>

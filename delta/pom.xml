@@ -27,9 +27,9 @@
       <version>${parquet.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.airlift</groupId>
-      <artifactId>aircompressor</artifactId>
-      <version>${aircompressor.version}</version>
+      <groupId>dev.ledgerline</groupId>
+      <artifactId>ledgerline-parquet</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <!-- Parquet's writer names Hadoop's classes. No Hadoop file system is used. -->
     <dependency>

@@ -1,7 +1,7 @@
 # Files that other engines misread
 
 The row commands convert a foreign file's values exactly or refuse them. Spark, Iceberg's clients and Delta's readers open the same files themselves, so none of that helped them.
-The rules about writers and types therefore moved into `core.parquet`, where the connector, the catalog and the export share them.
+The rules about writers and types therefore moved into `parquet`, where the connector, the catalog and the export share them.
 
 | Way out | What it opens | What it does |
 | --- | --- | --- |

@@ -16,9 +16,9 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.apache.parquet</groupId>
-      <artifactId>parquet-format-structures</artifactId>
-      <version>${parquet.version}</version>
+      <groupId>dev.ledgerline</groupId>
+      <artifactId>ledgerline-parquet</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.duckdb</groupId>

@@ -29,6 +29,22 @@
     </dependency>
     <dependency>
       <groupId>dev.ledgerline</groupId>
+      <artifactId>ledgerline-parquet</artifactId>
+      <version>${project.version}</version>
+      <!-- Spark brings its own. -->
+      <exclusions>
+        <exclusion>
+          <groupId>org.apache.parquet</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>io.airlift</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.ledgerline</groupId>
       <artifactId>ledgerline-s3</artifactId>
       <version>${project.version}</version>
       <scope>runtime</scope>

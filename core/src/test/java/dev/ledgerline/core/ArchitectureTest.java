@@ -26,7 +26,6 @@ class ArchitectureTest {
             "disk",
             "cache",
             "run",
-            "parquet",
             "action",
             "sort",
             "condition",

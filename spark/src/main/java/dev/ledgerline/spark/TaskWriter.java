@@ -1,9 +1,9 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.core.parquet.PartitionPaths;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.vacuum.WriteNotes;
+import dev.ledgerline.parquet.PartitionPaths;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType.Primitive;
-import dev.ledgerline.core.parquet.Origin;
-import dev.ledgerline.core.parquet.StoredScalar;
-import dev.ledgerline.core.parquet.StoredScalar.Form;
+import dev.ledgerline.parquet.Origin;
+import dev.ledgerline.parquet.StoredScalar;
+import dev.ledgerline.parquet.StoredScalar.Form;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteOrder;

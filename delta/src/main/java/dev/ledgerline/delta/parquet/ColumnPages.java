@@ -2,7 +2,7 @@ package dev.ledgerline.delta.parquet;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
-import dev.ledgerline.core.parquet.PageCodecs;
+import dev.ledgerline.parquet.PageCodecs;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,6 @@
 package dev.ledgerline.delta.parquet;
 
-import dev.ledgerline.core.parquet.StoredChunk;
+import dev.ledgerline.parquet.StoredChunk;
 import java.math.BigInteger;
 import java.util.List;
 import org.apache.parquet.example.data.Group;

@@ -2,8 +2,8 @@ package dev.ledgerline.rows.parquet;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.parquet.StoredScalar;
-import dev.ledgerline.core.parquet.StoredSchema;
+import dev.ledgerline.parquet.StoredScalar;
+import dev.ledgerline.parquet.StoredSchema;
 import dev.ledgerline.rows.duck.Scratch;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -2,8 +2,8 @@ package dev.ledgerline.rows.parquet;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
-import dev.ledgerline.core.parquet.Origin;
-import dev.ledgerline.core.parquet.StoredScalar;
+import dev.ledgerline.parquet.Origin;
+import dev.ledgerline.parquet.StoredScalar;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.duck.Types;

@@ -1,6 +1,6 @@
 package dev.ledgerline.rows.parquet;
 
-import dev.ledgerline.core.parquet.Origin;
+import dev.ledgerline.parquet.Origin;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;

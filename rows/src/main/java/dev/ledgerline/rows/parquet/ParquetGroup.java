@@ -1,10 +1,10 @@
 package dev.ledgerline.rows.parquet;
 
 import dev.ledgerline.api.schema.DataType;
-import dev.ledgerline.core.parquet.Origin;
-import dev.ledgerline.core.parquet.StoredColumn;
-import dev.ledgerline.core.parquet.StoredScalar;
-import dev.ledgerline.core.parquet.StoredSchema;
+import dev.ledgerline.parquet.Origin;
+import dev.ledgerline.parquet.StoredColumn;
+import dev.ledgerline.parquet.StoredScalar;
+import dev.ledgerline.parquet.StoredSchema;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;

@@ -2,7 +2,7 @@ package dev.ledgerline.rows.parquet;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.parquet.Origin;
+import dev.ledgerline.parquet.Origin;
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.ledgerline.server.iceberg;
 
-import dev.ledgerline.core.parquet.Hazard;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.parquet.Hazard;
 import java.util.Map;
 import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;

@@ -1,6 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
-import dev.ledgerline.core.parquet.Hazard;
+import dev.ledgerline.parquet.Hazard;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.parquet.Hazard;
+import dev.ledgerline.parquet.Hazard;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;

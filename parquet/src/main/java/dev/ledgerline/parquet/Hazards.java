@@ -1,15 +1,15 @@
-package dev.ledgerline.core.parquet;
+package dev.ledgerline.parquet;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.parquet.Hazard.Cause;
 import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StreamId;
+import dev.ledgerline.parquet.Hazard.Cause;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;

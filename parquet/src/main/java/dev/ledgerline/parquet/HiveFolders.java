@@ -1,4 +1,4 @@
-package dev.ledgerline.core.parquet;
+package dev.ledgerline.parquet;
 
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;

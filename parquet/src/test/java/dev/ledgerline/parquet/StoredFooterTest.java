@@ -1,4 +1,4 @@
-package dev.ledgerline.core.parquet;
+package dev.ledgerline.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

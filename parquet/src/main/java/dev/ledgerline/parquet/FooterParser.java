@@ -1,4 +1,4 @@
-package dev.ledgerline.core.parquet;
+package dev.ledgerline.parquet;
 
 import dev.ledgerline.api.LedgerlineException;
 import java.io.IOException;

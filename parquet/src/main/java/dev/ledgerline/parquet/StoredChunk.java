@@ -1,4 +1,4 @@
-package dev.ledgerline.core.parquet;
+package dev.ledgerline.parquet;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 

@@ -1,10 +1,10 @@
-package dev.ledgerline.core.parquet;
+package dev.ledgerline.parquet;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.parquet.Pages.Page;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.parquet.Pages.Page;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;

@@ -1,10 +1,10 @@
-package dev.ledgerline.core.parquet;
+package dev.ledgerline.parquet;
 
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.parquet.Hazard.Cause;
 import dev.ledgerline.core.run.DoubleVector;
 import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.parquet.Hazard.Cause;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

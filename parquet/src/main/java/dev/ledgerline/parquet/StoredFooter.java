@@ -1,4 +1,4 @@
-package dev.ledgerline.core.parquet;
+package dev.ledgerline.parquet;
 
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
