@@ -33,6 +33,7 @@ class ArchitectureTest {
             "index",
             "plan",
             "envelope",
+            "catalog",
             "snapshot",
             "log",
             "state",

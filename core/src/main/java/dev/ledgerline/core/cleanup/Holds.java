@@ -1,10 +1,10 @@
 package dev.ledgerline.core.cleanup;
 
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.log.Ordinals;
 import dev.ledgerline.core.replay.Listing;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Ordinals;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

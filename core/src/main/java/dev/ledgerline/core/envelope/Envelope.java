@@ -32,6 +32,7 @@ public enum Envelope {
     USE('U'),
     WITNESS('W'),
     MARKER('K'),
+    CATALOG('N'),
     /** Not stored: a request or reply between coordinators. */
     MESSAGE('M');
 

@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Deletion;
+import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.regex.Pattern;

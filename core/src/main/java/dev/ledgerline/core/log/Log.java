@@ -1,11 +1,13 @@
 package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.cache.RecentObjects;
+import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ public final class Log {
     private static final int LISTED_SLOTS = 1000;
 
     private final Storage storage;
+    private final Binding binding;
     private final Store store;
     private final @Nullable RecentObjects copies;
     private final Resources resources;
@@ -45,7 +48,8 @@ public final class Log {
 
     private record CacheKey(Log log, long slot) {}
 
-    public Log(Storage storage) {
+    public Log(Storage storage, Binding binding) {
+        this.binding = binding;
         this.storage = storage;
         this.store = storage.store();
         this.copies = storage.recent();
@@ -116,6 +120,10 @@ public final class Log {
     /** Whether the store holds the slot now, whatever this process remembers. */
     public boolean isStored(long number) {
         return watched(() -> store.size(nameOf(number)) >= 0);
+    }
+
+    public Binding binding() {
+        return binding;
     }
 
     public Markers markers() {

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.merge;
 
-import dev.ledgerline.core.log.Ordinals;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.replay;
 
-import dev.ledgerline.core.log.Ordinals;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Ordinals;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

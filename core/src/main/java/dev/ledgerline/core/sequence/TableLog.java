@@ -1,6 +1,7 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.replay.History;
@@ -34,9 +35,9 @@ public record TableLog(
         Takeover takeover,
         @Nullable Sequencer term,
         @Nullable TablePin pin) {
-    public static TableLog open(Store root, String name, Resources resources) {
-        Storage storage = Storage.of(root, name, resources);
-        Log log = new Log(storage);
+    public static TableLog open(Store root, Binding binding, Resources resources) {
+        Storage storage = Storage.in(binding.placement().logFolder(root), resources);
+        Log log = new Log(storage, binding);
         Roots roots = new Roots(storage, log);
         History history = new History(storage, log, roots);
         Leadership leadership = new Leadership();
@@ -44,9 +45,9 @@ public record TableLog(
         Versions versions = new Versions(
                 log, roots, new StoreDates(storage.store()), new RetentionClock(storage.store(), resources.platform()));
         return new TableLog(
-                name,
+                binding.name(),
                 storage,
-                root.under(name),
+                binding.placement().folder(root),
                 log,
                 roots,
                 history,
@@ -56,6 +57,10 @@ public record TableLog(
                 new Takeover(storage, log, head, leadership),
                 null,
                 null);
+    }
+
+    public Binding binding() {
+        return log.binding();
     }
 
     /** The same log as one request sees it. */

@@ -31,8 +31,11 @@ public record Storage(Store store, Runs runs, Resources resources) {
     }
 
     public static Storage of(Store tableFolder, Resources resources) {
-        Store store = tableFolder.under(FOLDER);
-        return new Storage(store, new Runs(store, resources), resources);
+        return in(tableFolder.under(FOLDER), resources);
+    }
+
+    public static Storage in(Store logFolder, Resources resources) {
+        return new Storage(logFolder, new Runs(logFolder, resources), resources);
     }
 
     public Platform platform() {

@@ -2,6 +2,8 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.VerifyReport;
+import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.cluster.BackgroundJobs;
 import dev.ledgerline.core.cluster.CompactionLeases;
 import dev.ledgerline.core.cluster.CurrentLeader;
@@ -59,7 +61,7 @@ final class OpenTable {
             Peers peers,
             long process,
             LongSupplier maxTailBytes) {
-        this.table = TableLog.open(root, name, resources);
+        this.table = TableLog.open(root, Binding.unpublished(name, Placement.inPlace(name)), resources);
         if (peers.self().isEmpty()) {
             table.head().serveNoClients();
         }

@@ -2,6 +2,8 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -91,16 +93,17 @@ final class TableFinder {
             }
         }
         SummaryKey key = new SummaryKey(this, name);
+        Binding binding = Binding.unpublished(name, Placement.inPlace(name));
         Summary known = resources.cache().peek(key);
         if (known != null
-                && new Log(Storage.of(root, name, resources))
+                && new Log(Storage.of(root, name, resources), binding)
                         .list(known.slot, 2)
                         .equals(known.slot < 0 ? List.of() : List.of(known.slot))) {
             return known;
         }
         try (Allowance.Share unused = tables.awaitRoomToLoad()) {
             Summary found =
-                    Summary.of(TableLog.open(root, name, resources).head().probe());
+                    Summary.of(TableLog.open(root, binding, resources).head().probe());
             resources.cache().put(key, found, SUMMARY_BYTES);
             return found;
         }

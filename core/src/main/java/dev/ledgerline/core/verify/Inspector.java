@@ -56,7 +56,7 @@ public final class Inspector {
             case MERGE_PLAN -> MergePlan.class;
             case TASK_RESULT -> Change.class;
             case COMPACTION -> Snapshot.class;
-            case USE, WITNESS, MESSAGE -> Object.class;
+            case CATALOG, USE, WITNESS, MESSAGE -> Object.class;
         };
     }
 }

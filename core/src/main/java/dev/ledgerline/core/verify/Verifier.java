@@ -44,7 +44,7 @@ public final class Verifier {
     private Verifier(TableLog table, Spill spill) {
         this.table = table;
         this.storage = table.storage();
-        this.log = new Log(storage);
+        this.log = new Log(storage, table.binding());
         this.roots = new Roots(storage, log);
         this.found = new ObjectCheck(storage, log, roots);
         this.overlay = new SpillOverlay(storage.store(), spill);

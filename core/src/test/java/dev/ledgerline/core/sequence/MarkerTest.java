@@ -2,6 +2,8 @@ package dev.ledgerline.core.sequence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -23,7 +25,8 @@ class MarkerTest {
     private final ManualClock clock = new ManualClock(1);
     private final FaultyStore store = new FaultyStore();
     private final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
-    private final Log log = new Log(Storage.of(store, "t", resources.resources()));
+    private final Log log =
+            new Log(Storage.of(store, "t", resources.resources()), Binding.unpublished("t", Placement.inPlace("t")));
     private final Marker marker = new Marker(log, clock);
 
     @AfterEach

@@ -100,8 +100,13 @@ final class Cluster implements AutoCloseable {
         return node;
     }
 
+    /** Where the table's log lies, with a closing slash. */
+    String logFolder() {
+        return TableFixture.logFolder(store.objects());
+    }
+
     List<String> objects(String folder) {
-        return store.objects().list(TableFixture.NAME + "/_ledgerline/" + folder, "", Integer.MAX_VALUE);
+        return store.objects().list(logFolder() + folder, "", Integer.MAX_VALUE);
     }
 
     boolean hasDataFile(String path) {

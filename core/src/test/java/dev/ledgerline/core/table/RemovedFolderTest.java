@@ -10,6 +10,8 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.TableLog;
@@ -182,8 +184,9 @@ class RemovedFolderTest {
         for (int skipped = 0; ; skipped++) {
             String name = "new" + skipped;
             Node node = cluster.start();
-            Head head =
-                    TableLog.open(node.store, name, node.resources.resources()).head();
+            Head head = TableLog.open(
+                            node.store, Binding.unpublished(name, Placement.inPlace(name)), node.resources.resources())
+                    .head();
             AtomicBoolean met = new AtomicBoolean();
             node.store.at(skipped, Kind.ANSWER.of(name), () -> {
                 met.set(true);

@@ -7,6 +7,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.memory.MemoryBudget;
@@ -20,6 +21,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.Store;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +58,11 @@ public final class TableFixture implements AutoCloseable {
         try (ChangeBuilder change = table.newChange()) {
             return table.commit(build(change, edit, dataChange), options);
         }
+    }
+
+    /** Where the log of the last table of {@link #NAME} lies in {@code store}, with a closing slash. */
+    public static String logFolder(Store store) {
+        return Placement.inPlace(NAME).logPath() + "/";
     }
 
     /** Tries to depose the sequencer, however well that is doing. */
@@ -149,7 +156,7 @@ public final class TableFixture implements AutoCloseable {
     }
 
     public List<String> objects(String folder) {
-        return store.list(NAME + "/_ledgerline/" + folder, "", Integer.MAX_VALUE);
+        return store.list(logFolder(store) + folder, "", Integer.MAX_VALUE);
     }
 
     public long failedRounds() {

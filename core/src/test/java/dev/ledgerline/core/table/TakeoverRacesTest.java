@@ -205,7 +205,8 @@ class TakeoverRacesTest {
 
     @Test
     void aSequencerOfAnOlderFormatIsDeposedByTheFirstWriteThoughItAnswers() {
-        Log log = new Log(sequencer.table().log().storage());
+        Log log = new Log(
+                sequencer.table().log().storage(), sequencer.table().log().binding());
         log.markers().delete(start.sequencer().term());
         log.fill(slotOf(first, new Entry.Fence(RIVAL, "released", false, false, 0)));
         successor.link = delivery -> fail("It cannot read a forwarded request.");
@@ -262,7 +263,7 @@ class TakeoverRacesTest {
 
     /** One of the fences of a second term of the sequencer's process, whose others are lost. */
     private boolean fenceAsRival(long slot) {
-        return new Log(follower.table().log().storage())
+        return new Log(follower.table().log().storage(), follower.table().log().binding())
                 .fill(slotOf(slot, new Entry.Fence(RIVAL, "sequencer", true, true)));
     }
 

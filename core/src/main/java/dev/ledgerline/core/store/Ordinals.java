@@ -1,4 +1,4 @@
-package dev.ledgerline.core.log;
+package dev.ledgerline.core.store;
 
 /** Numbers in object names, spelled so that a listing is in order. */
 public final class Ordinals {

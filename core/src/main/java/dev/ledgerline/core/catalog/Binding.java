@@ -1,0 +1,90 @@
+package dev.ledgerline.core.catalog;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Ties one log to the catalog record that names it. Thread-safe. */
+public final class Binding {
+    private final String name;
+    private final Placement placement;
+    private volatile @Nullable Published published;
+    private volatile boolean hasEnded;
+
+    private record Published(Catalog catalog, CatalogRecord record) {}
+
+    private Binding(String name, Placement placement) {
+        this.name = name;
+        this.placement = placement;
+    }
+
+    /** For a record that names a log. */
+    public static Binding of(Catalog catalog, CatalogRecord record) {
+        Binding binding = new Binding(record.name(), Objects.requireNonNull(record.placement()));
+        binding.publishedAs(catalog, record);
+        return binding;
+    }
+
+    /** For a log that is being prepared, or a copy that is being read. It is in force, and never asks the catalog. */
+    public static Binding unpublished(String name, Placement placement) {
+        return new Binding(name, placement);
+    }
+
+    /** Must come before the log is served. */
+    public void publishedAs(Catalog catalog, CatalogRecord record) {
+        published = new Published(catalog, record);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public Placement placement() {
+        return placement;
+    }
+
+    /** Null while the log is unpublished. */
+    public @Nullable CatalogRecord record() {
+        Published own = published;
+        return own == null ? null : own.record();
+    }
+
+    /** Whether the catalog named this log at some moment during the call. Two small requests, side by side. */
+    public boolean isInForce() {
+        Published own = published;
+        if (own != null && !hasEnded && !own.catalog().isNewest(own.record())) {
+            hasEnded = true;
+        }
+        return !hasEnded;
+    }
+
+    /** Like {@link #isInForce}, for a caller that has written nothing. */
+    public void requireInForce() {
+        if (!isInForce()) {
+            throw new TableEndedException(name);
+        }
+    }
+
+    /** Whether this process has seen the catalog move on. Reads nothing. */
+    public boolean hasEnded() {
+        return hasEnded;
+    }
+
+    /**
+     * For whoever has read the log, before it answers or writes: publishes the record in the log's seal, whose writer
+     * may have died.
+     *
+     * @param successor null unless the log is sealed
+     * @throws TableEndedException if it is sealed, unless it is an unpublished copy
+     */
+    public void yieldTo(@Nullable CatalogRecord successor) {
+        Published own = published;
+        if (own == null || successor == null) {
+            return;
+        }
+        if (!hasEnded) {
+            own.catalog().publish(own.record(), successor);
+            hasEnded = true;
+        }
+        throw new TableEndedException(name);
+    }
+}

@@ -1,0 +1,180 @@
+package dev.ledgerline.core.catalog;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Ordinals;
+import dev.ledgerline.core.store.Store;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of a store's names. Each is created if absent and never changed, so the store decides every race for a
+ * name. Thread-safe.
+ *
+ * <p>Until the store is marked as migrated, a log of format 1 or 2 counts as named by the record that migration will
+ * write for it. So reading such a store writes nothing.
+ */
+public final class Catalog {
+    static final String FOLDER = "_catalog/";
+
+    private static final Pattern TABLE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
+    private static final Pattern NUMBER = Pattern.compile("\\d{12}");
+    private static final String MARK = FOLDER + "_migrated";
+    /** People and tools may leave other things among the records. */
+    private static final int LISTED = 8;
+
+    private final Store root;
+    private final Cores cores;
+
+    /** @param unexamined folders that could not be read at the time, and may still hold a table of format 1 or 2 */
+    public record Mark(List<String> unexamined) {}
+
+    public Catalog(Store root, Resources resources) {
+        this.root = root;
+        this.cores = root.isRemote() ? resources.cores() : Cores.inline();
+    }
+
+    public static boolean isName(String name) {
+        return TABLE_NAME.matcher(name).matches();
+    }
+
+    /** Every name that has a record or may yet get one from migration, in order. Some are free. */
+    public List<String> names() {
+        // Migration writes its records before its mark.
+        List<String> unmigrated = unmigrated();
+        return Stream.concat(unmigrated.stream(), root.folders(FOLDER).stream().filter(Catalog::isName))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** The folders that migration has yet to examine. */
+    public List<String> unmigrated() {
+        Mark mark = mark();
+        return mark == null ? root.folders("").stream().filter(Catalog::isName).toList() : mark.unexamined();
+    }
+
+    public boolean isMarked() {
+        return mark() != null;
+    }
+
+    /** From now on, no folder is served without a record, other than {@code unexamined}. */
+    public void mark(List<String> unexamined) {
+        Envelope.CATALOG.create(root, MARK, new Mark(unexamined));
+    }
+
+    /** The record in force, which is durable. Null if the name has never been used. Writes nothing. */
+    public @Nullable CatalogRecord newest(String name) {
+        return IoClass.LOG.call(() -> {
+            CatalogRecord stored = newestStored(name);
+            if (stored != null) {
+                return stored;
+            } else if (!awaitsMigration(name)) {
+                return newestStored(name);
+            }
+            return new FolderLogs(root.under(name)).hasOldLog() ? CatalogRecord.inPlace(name, null) : null;
+        });
+    }
+
+    /** The record with this number, which is then durable, or null. */
+    public @Nullable CatalogRecord read(String name, long number) {
+        CatalogRecord record = fetch(name, number);
+        if (record != null) {
+            root.makeDurable(nameOf(name, number));
+        }
+        return record;
+    }
+
+    /**
+     * Tries to put {@code next} in force, and returns the record that has its number afterwards. Whoever follows a record
+     * that names a log must have sealed that log with {@code next}, or found it damaged.
+     *
+     * @param last the record before it, or null if it is the first
+     * @throws TableEndedException if the store has been emptied since {@code last} was read
+     */
+    public CatalogRecord publish(@Nullable CatalogRecord last, CatalogRecord next) {
+        String name = next.name();
+        if (next.number() != (last == null ? 0 : last.number() + 1)) {
+            throw new CorruptException(nameOf(name, next.number()), "it does not follow the record in force");
+        }
+        return IoClass.LOG.call(() -> {
+            if (last != null && !isKept(last)) {
+                throw new TableEndedException(name);
+            } else if (last != null && last.isInPlace()) {
+                Envelope.CATALOG.create(root, nameOf(name, 0), last);
+            }
+            CatalogRecord winner = Envelope.CATALOG.create(root, nameOf(name, next.number()), next)
+                    ? next
+                    : fetch(name, next.number());
+            if (winner == null) {
+                throw LedgerlineException.busy("The catalog of " + name + " is being removed. Try again.");
+            }
+            return winner;
+        });
+    }
+
+    /** Whether {@code record} has no successor, and is still the same: an emptied store has no successor either. */
+    boolean isNewest(CatalogRecord record) {
+        boolean[] holds = new boolean[2];
+        IoClass.LOG.run(() -> cores.forEachBlocking(
+                2, i -> holds[i] = i == 0 ? read(record.name(), record.number() + 1) == null : isKept(record)));
+        return holds[0] && holds[1];
+    }
+
+    private boolean isKept(CatalogRecord record) {
+        CatalogRecord stored = fetch(record.name(), record.number());
+        if (stored == null && record.isInPlace()) {
+            if (awaitsMigration(record.name())) {
+                return true;
+            }
+            stored = fetch(record.name(), 0);
+        }
+        return stored != null
+                && Objects.equals(stored.placement(), record.placement())
+                && stored.key().equals(record.key());
+    }
+
+    private @Nullable CatalogRecord newestStored(String name) {
+        String prefix = FOLDER + name + "/";
+        return root.list(prefix, prefix + "0", LISTED).stream()
+                .map(object -> object.substring(prefix.length()))
+                .filter(NUMBER.asMatchPredicate())
+                .findFirst()
+                .map(digits -> read(name, Ordinals.parseDescending(digits)))
+                .orElse(null);
+    }
+
+    private @Nullable CatalogRecord fetch(String name, long number) {
+        CatalogRecord record = Envelope.CATALOG.read(root, nameOf(name, number), CatalogRecord.class);
+        if (record != null && (record.number() != number || !record.name().equals(name))) {
+            throw new CorruptException(
+                    nameOf(name, number), "it is record " + record.number() + " of " + record.name());
+        }
+        return record;
+    }
+
+    private boolean awaitsMigration(String name) {
+        Mark mark = mark();
+        return mark == null || mark.unexamined().contains(name);
+    }
+
+    private @Nullable Mark mark() {
+        try {
+            return Envelope.CATALOG.read(root, MARK, Mark.class);
+        } catch (CorruptException e) {
+            // That it exists is what counts, and its damage must not stop every table from being listed or created.
+            return new Mark(List.of());
+        }
+    }
+
+    private static String nameOf(String name, long number) {
+        return FOLDER + name + "/" + Ordinals.descending(number);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.ledgerline.core.catalog;
+
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.store.Store;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Tells which logs a table's folder holds, whether or not the catalog names them. */
+public final class FolderLogs {
+    private static final Pattern INCARNATION = Pattern.compile("[0-9a-f]{16}");
+    private static final String SLOTS = "log/";
+    private static final String ROOTS = "checkpoints/";
+    private static final String FIRST_SLOT = SLOTS + "000000000000/000000000000";
+    private static final int FIRST_FORMAT_WITH_CATALOG = 3;
+
+    private final Store metadata;
+
+    public FolderLogs(Store folder) {
+        this.metadata = folder.under(Placement.METADATA);
+    }
+
+    /** The incarnations that have slots or roots here. That of a log of format 1 or 2 is empty. */
+    public List<String> logs() {
+        return Stream.concat(
+                        hasOldLog() ? Stream.of("") : Stream.empty(),
+                        metadata.folders("").stream()
+                                .filter(INCARNATION.asMatchPredicate())
+                                .filter(incarnation -> hasSlotsOrRoots(metadata.under(incarnation))))
+                .toList();
+    }
+
+    /** Whether it holds a log that began in format 1 or 2, or what is left of one. */
+    public boolean hasOldLog() {
+        byte[] first = metadata.read(FIRST_SLOT);
+        return first == null ? hasSlotsOrRoots(metadata) : Envelope.formatOf(first) < FIRST_FORMAT_WITH_CATALOG;
+    }
+
+    /**
+     * Takes the place of slot 0 of formats 1 and 2 with an object that their coordinators refuse to read. One that was
+     * forgotten could otherwise create a table of its own here, and vacuum this one's files.
+     *
+     * @return false if such a log has the place
+     */
+    public boolean shutOutOldFormats() {
+        return Envelope.SLOT.create(metadata, FIRST_SLOT, "The catalog names the log of this table.") || !hasOldLog();
+    }
+
+    private static boolean hasSlotsOrRoots(Store log) {
+        return !log.list(SLOTS, "", 1).isEmpty() || !log.list(ROOTS, "", 1).isEmpty();
+    }
+}

@@ -1,0 +1,53 @@
+package dev.ledgerline.core.catalog;
+
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.Store;
+import java.util.HexFormat;
+
+/**
+ * Where one table lies in its store. No two tables ever have the same.
+ *
+ * @param location the folder of its data files
+ * @param incarnation the folder of its log under {@link #METADATA}. Empty for a log that began in format 1 or 2, which
+ *     lies in that folder itself
+ */
+public record Placement(String location, String incarnation) {
+    /** In a table's folder, what is not data. */
+    public static final String METADATA = "_ledgerline";
+
+    /** No table's name has this character, and paths and URLs take it as it is. */
+    private static final char SEPARATOR = '~';
+
+    /** For a new table. Only the first of a name gets the folder of that name. */
+    public static Placement of(String name, boolean isFirstUse, String incarnation) {
+        return new Placement(isFirstUse ? name : name + SEPARATOR + incarnation, incarnation);
+    }
+
+    /** The same with an incarnation that nobody has used. */
+    public static Placement fresh(String name, boolean isFirstUse, Platform platform) {
+        return of(name, isFirstUse, HexFormat.of().toHexDigits(platform.randomLong()));
+    }
+
+    /** Where formats 1 and 2 kept the table of this name. */
+    public static Placement inPlace(String name) {
+        return new Placement(name, "");
+    }
+
+    /** Whether its log began in format 1 or 2. */
+    public boolean isInPlace() {
+        return incarnation.isEmpty();
+    }
+
+    public Store folder(Store root) {
+        return root.under(location);
+    }
+
+    public Store logFolder(Store root) {
+        return root.under(logPath());
+    }
+
+    /** The log's folder, relative to the store. */
+    public String logPath() {
+        return location + "/" + METADATA + (isInPlace() ? "" : "/" + incarnation);
+    }
+}
