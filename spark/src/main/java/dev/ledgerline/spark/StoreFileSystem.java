@@ -2,18 +2,16 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.parquet.FileBytes;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.BufferedFSInputStream;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
-import org.apache.hadoop.fs.FSInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
 
@@ -24,14 +22,12 @@ import org.apache.hadoop.util.Progressable;
 public final class StoreFileSystem extends FileSystem {
     private static final String SCHEME = "ledgerline-s3";
     private static final String S3 = "s3://";
-    private static final int BUFFER_BYTES = 64 << 10;
 
     private URI bucket = URI.create(SCHEME + ":///");
 
     static void register(Configuration hadoop) {
         hadoop.set("fs." + SCHEME + ".impl", StoreFileSystem.class.getName());
-        // The default local file system looks for a checksum file beside each file, and fails on a colon in its name.
-        hadoop.set("fs.file.impl", RawLocalFileSystem.class.getName());
+        hadoop.set("fs.file.impl", CheckedLocalFileSystem.class.getName());
         hadoop.setBoolean("fs.file.impl.disable.cache", true);
     }
 
@@ -66,8 +62,8 @@ public final class StoreFileSystem extends FileSystem {
 
     @Override
     public FSDataInputStream open(Path file, int bufferBytes) throws IOException {
-        return new FSDataInputStream(new BufferedFSInputStream(
-                new Ranges(store(), key(file), getFileStatus(file).getLen()), BUFFER_BYTES));
+        return CheckedStream.open(
+                FileBytes.of(store(), key(file), getFileStatus(file).getLen()), () -> {});
     }
 
     private Store store() {
@@ -127,50 +123,5 @@ public final class StoreFileSystem extends FileSystem {
 
     private static UnsupportedOperationException readOnly() {
         return new UnsupportedOperationException(SCHEME + " only reads files that a plan has named.");
-    }
-
-    private static final class Ranges extends FSInputStream {
-        private final Store store;
-        private final String key;
-        private final long size;
-        private long position;
-
-        Ranges(Store store, String key, long size) {
-            this.store = store;
-            this.key = key;
-            this.size = size;
-        }
-
-        @Override
-        public int read() throws IOException {
-            byte[] one = new byte[1];
-            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
-        }
-
-        @Override
-        public int read(byte[] into, int at, int length) {
-            if (position >= size) {
-                return length == 0 ? 0 : -1;
-            }
-            int count = (int) Math.min(length, size - position);
-            store.read(key, position, into, at, count);
-            position += count;
-            return count;
-        }
-
-        @Override
-        public void seek(long target) {
-            position = target;
-        }
-
-        @Override
-        public long getPos() {
-            return position;
-        }
-
-        @Override
-        public boolean seekToNewSource(long target) {
-            return false;
-        }
     }
 }

@@ -4,6 +4,7 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.parquet.PartitionPaths;
+import dev.ledgerline.parquet.WrittenFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +95,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
             return;
         }
         Path local = local(written.size());
+        WrittenFile.finish(local);
         long size = Files.size(local);
         String path = PartitionPaths.newPath(partitionValues, UUID.randomUUID());
         String stats = FooterStats.read(local, settings.layout().dataSchema());

@@ -8,6 +8,7 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.parquet.PartitionPaths;
+import dev.ledgerline.parquet.WrittenFile;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;
@@ -86,6 +87,7 @@ public final class FileWriter {
         if (paths.isEmpty()) {
             return List.of();
         }
+        paths.parallelStream().forEach(WrittenFile::finish);
         List<Footer> footers =
                 Footer.read(table, paths, paths.stream().map(Path::toString).toList());
         ParquetGroup alike = Footer.group(engine, footers, FileScan.REMEDY).get(0);

@@ -6,6 +6,7 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.command.Folders;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.parquet.CheckedFile;
 import dev.ledgerline.rows.duck.Jobs;
 import dev.ledgerline.rows.duck.Scratch;
 import java.nio.file.Files;
@@ -76,8 +77,15 @@ public final class TableFolder {
         return batches;
     }
 
-    /** Makes the files readable, in the same order. {@link #release} frees the space. */
+    /** Makes the files readable, in the same order, and refuses a damaged one. {@link #release} frees the space. */
     public List<LocalFile> fetch(List<DataFile> files, Scratch scratch) {
+        List<LocalFile> local = fetchUnchecked(files, scratch);
+        local.parallelStream().forEach(file -> CheckedFile.requireWhole(file.path(), file.location()));
+        return local;
+    }
+
+    /** For a caller that tests the files' checksums itself. */
+    public List<LocalFile> fetchUnchecked(List<DataFile> files, Scratch scratch) {
         long remoteBytes =
                 files.stream().filter(this::isRemote).mapToLong(DataFile::size).sum();
         if (remoteBytes > scratch.usableBytes()) {

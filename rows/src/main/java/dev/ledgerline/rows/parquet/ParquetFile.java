@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.parquet;
 
+import dev.ledgerline.parquet.CheckedFile;
 import dev.ledgerline.parquet.Origin;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -65,7 +66,9 @@ public record ParquetFile(Path path, String name, Layout layout) {
                 .toList();
     }
 
+    /** Opens a user's files, of which some may be copies of a table's, with checksums. */
     public static List<ParquetFile> open(List<Path> paths) {
+        paths.parallelStream().forEach(path -> CheckedFile.requireWhole(path, path.toString()));
         return open(paths, paths.stream().map(Path::toString).toList());
     }
 }

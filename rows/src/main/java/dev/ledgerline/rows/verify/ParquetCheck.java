@@ -7,6 +7,7 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.command.DataFileCheck;
+import dev.ledgerline.parquet.CheckedFile;
 import dev.ledgerline.parquet.StoredColumn;
 import dev.ledgerline.parquet.StoredSchema;
 import dev.ledgerline.rows.data.FileScan;
@@ -23,11 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Finds data files that are missing, have another size, cannot be read, are mistyped, or are falsely described. */
+/** Finds data files that are missing, have another size, are damaged, cannot be read, are mistyped, or are falsely described. */
 public final class ParquetCheck implements DataFileCheck {
-    private static final String RESTORE = " Put the file back from a backup, or remove it with 'ledgerline commit'.";
+    private static final String RESTORE = " " + CheckedFile.REMEDY;
 
     @Override
     public List<String> problemsOf(TableInfo table, List<DataFile> files, Consumer<String> notices) {
@@ -50,7 +52,8 @@ public final class ParquetCheck implements DataFileCheck {
         }
         for (List<DataFile> batch : TableFolder.batches(present)) {
             try (Engine engine = Engine.open()) {
-                read(engine, table.definition(), folder.fetch(batch, engine.scratch()), problems, notices);
+                List<LocalFile> whole = undamaged(folder.fetchUnchecked(batch, engine.scratch()), problems);
+                read(engine, table.definition(), whole, problems, notices);
             }
         }
         return problems;
@@ -65,6 +68,25 @@ public final class ParquetCheck implements DataFileCheck {
                 .filter(path ->
                         root == null || folder.storedSize(new DataFile(path, 0, 0, Map.of(), null, true, root)) < 0)
                 .toList();
+    }
+
+    private static List<LocalFile> undamaged(List<LocalFile> files, List<String> problems) {
+        List<Optional<String>> damage =
+                files.parallelStream().map(ParquetCheck::damageIn).toList();
+        damage.forEach(found -> found.ifPresent(problems::add));
+        return IntStream.range(0, files.size())
+                .filter(i -> damage.get(i).isEmpty())
+                .mapToObj(files::get)
+                .toList();
+    }
+
+    private static Optional<String> damageIn(LocalFile file) {
+        try {
+            CheckedFile.requireWhole(file.path(), file.location());
+            return Optional.empty();
+        } catch (LedgerlineException e) {
+            return Optional.of(e.detail());
+        }
     }
 
     /** One unreadable file fails the query for all, so the files are halved until it is alone. */
@@ -118,13 +140,13 @@ public final class ParquetCheck implements DataFileCheck {
             problems.addAll(new StatisticsCheck(table, measured).falsehoods(engine, files, numbers));
         }
         files.parallelStream()
-                .map(ParquetCheck::damageIn)
+                .map(ParquetCheck::damagedPageIn)
                 .flatMap(Optional::stream)
                 .forEachOrdered(problems::add);
         return problems;
     }
 
-    private static Optional<String> damageIn(LocalFile file) {
+    private static Optional<String> damagedPageIn(LocalFile file) {
         try {
             return PageChecksums.damagedColumn(file.path())
                     .map(column ->

@@ -1,0 +1,99 @@
+package dev.ledgerline.parquet;
+
+import static dev.ledgerline.parquet.Checksums.BLOCK_BYTES;
+
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads ranges of a data file, and hands out no byte that fails its checksum. A file without checksums is read as it
+ * is. Damage is {@code corrupt}, and names the file. Not thread-safe.
+ */
+public final class CheckedFile {
+    public static final String REMEDY = "Put the file back from a backup, or remove it with 'ledgerline commit'.";
+
+    /** The most that is read at once, and the share of one thread when all is tested. */
+    private static final int STRETCH_BYTES = 8 << 20;
+
+    /** Stays in the processor's cache between being read and being summed. */
+    private static final int STEP_BYTES = 2 * BLOCK_BYTES;
+
+    private final FileBytes file;
+    private final @Nullable Checksums checksums;
+    private final byte[] tail;
+
+    /** The bytes that were read last. */
+    private byte[] window = new byte[0];
+
+    private long windowStart;
+    private int windowBytes;
+
+    /** Reads and tests the footer. */
+    public CheckedFile(FileBytes file) {
+        this.file = file;
+        byte[] end = file.tail(Checksums.FIRST_READ_BYTES);
+        checksums = Checksums.of(file, end);
+        tail = checksums == null ? end : checksums.tail();
+    }
+
+    /** Tests all of a file on this machine, on all cores. */
+    public static void requireWhole(Path path, String name) {
+        FileBytes.reading(path, name, file -> {
+            Checksums checksums = new CheckedFile(file).checksums;
+            if (checksums != null) {
+                LongStream.range(0, (checksums.bodyBytes() + STRETCH_BYTES - 1) / STRETCH_BYTES)
+                        .parallel()
+                        .forEach(stretch -> requireStretch(file, checksums, stretch * STRETCH_BYTES));
+            }
+            return file;
+        });
+    }
+
+    private static void requireStretch(FileBytes file, Checksums checksums, long start) {
+        long end = Math.min(start + STRETCH_BYTES, checksums.bodyBytes());
+        byte[] step = new byte[(int) Math.min(STEP_BYTES, end - start)];
+        for (long position = start; position < end; position += step.length) {
+            int length = (int) Math.min(step.length, end - position);
+            file.ranges().read(position, step, 0, length);
+            checksums.requireMatch(position, step, length);
+        }
+    }
+
+    /** Reads up to {@code length} bytes, as a stream does. Returns how many, or -1 at the end of the file. */
+    public int read(long position, byte[] into, int at, int length) {
+        long tailStart = file.size() - tail.length;
+        if (length == 0) {
+            return 0;
+        } else if (position >= file.size()) {
+            return -1;
+        } else if (position >= tailStart) {
+            return copy(tail, (int) (position - tailStart), tail.length, into, at, length);
+        } else if (position < windowStart || position >= windowStart + windowBytes) {
+            load(position, Math.min(length, STRETCH_BYTES), tailStart);
+        }
+        return copy(window, (int) (position - windowStart), windowBytes, into, at, length);
+    }
+
+    /** Fetches the whole blocks around a range, in one request. */
+    private void load(long position, int length, long limit) {
+        windowStart = position / BLOCK_BYTES * BLOCK_BYTES;
+        windowBytes = 0;
+        long end = Math.min(limit, (position + length + BLOCK_BYTES - 1) / BLOCK_BYTES * BLOCK_BYTES);
+        int bytes = (int) (end - windowStart);
+        if (window.length < bytes) {
+            window = new byte[bytes];
+        }
+        file.ranges().read(windowStart, window, 0, bytes);
+        if (checksums != null) {
+            checksums.requireMatch(windowStart, window, bytes);
+        }
+        windowBytes = bytes;
+    }
+
+    private static int copy(byte[] from, int start, int end, byte[] into, int at, int length) {
+        int bytes = Math.min(length, end - start);
+        System.arraycopy(from, start, into, at, bytes);
+        return bytes;
+    }
+}

@@ -1,0 +1,43 @@
+package dev.ledgerline.parquet;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.parquet.format.SchemaElement;
+import shaded.parquet.org.apache.thrift.TException;
+
+/** Finishes a file that DuckDB or Spark has just written on this machine, before it is stored. */
+public final class WrittenFile {
+    private WrittenFile() {}
+
+    /** Gives it checksums. */
+    public static void finish(Path path) {
+        finish(path, schema -> {});
+    }
+
+    private static void finish(Path path, Consumer<List<SchemaElement>> changeSchema) {
+        try (FileChannel channel = FileChannel.open(path, READ, WRITE)) {
+            FileBytes file = FileBytes.of(channel, path.toString());
+            long bodyBytes = Trailer.footerStart(file.tail(Trailer.BYTES), file.size());
+            FooterEdit footer = new FooterEdit(
+                    file.read(bodyBytes, Math.toIntExact(file.size() - Trailer.BYTES - bodyBytes)), changeSchema);
+            int footerBytes = footer.with(Checksums.claim(0, 0)).length;
+            ByteBuffer tail = ByteBuffer.wrap(
+                    Checksums.tailFor(file, bodyBytes, footer.with(Checksums.claim(bodyBytes, footerBytes))));
+            channel.truncate(bodyBytes).position(bodyBytes);
+            while (tail.hasRemaining()) {
+                channel.write(tail);
+            }
+        } catch (IOException | TException e) {
+            throw new LedgerlineException(ErrorCode.INTERNAL, "Cannot finish the new file " + path + ": " + e, e);
+        }
+    }
+}
