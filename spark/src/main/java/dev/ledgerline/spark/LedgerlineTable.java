@@ -179,6 +179,11 @@ final class LedgerlineTable
      */
     @Override
     public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
+        if (isTarget()) {
+            Options.requireForWrite(options);
+        } else {
+            Options.requireForRead(options);
+        }
         long newest = isTarget() && !isMoved && RunningStatement.find().isPresent()
                 ? RunningStatement.scanned(ref).map(Read::newest).orElse(ref.version())
                 : ref.version();

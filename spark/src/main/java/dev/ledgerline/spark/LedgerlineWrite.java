@@ -38,7 +38,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
     /** @param effect asked when a batch commits */
     LedgerlineWrite(LedgerlineTable table, LogicalWriteInfo info, Supplier<Effect> effect) {
         this(table, info, effect, false);
-        WriteOptions.requireKnown(info.options());
+        Options.requireForWrite(info.options());
     }
 
     private LedgerlineWrite(LedgerlineTable table, LogicalWriteInfo info, Supplier<Effect> effect, boolean overwrites) {
@@ -101,6 +101,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
             throw LedgerlineException.badRequest(
                     "A stream can only append to a Ledgerline table. Use foreachBatch for anything else.");
         }
+        Options.requireForStream(info.options());
         return new Job();
     }
 

@@ -67,6 +67,7 @@ final class Rewrite implements RowLevelOperation {
 
     @Override
     public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
+        Options.requireForWrite(options);
         if (sources == null) {
             RunningStatement.find().ifPresent(this::fixSources);
         }

@@ -1,0 +1,79 @@
+package dev.ledgerline.spark;
+
+import dev.ledgerline.api.LedgerlineException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/**
+ * Refuses the options that would be ignored. Other formats have some that narrow a read or an overwrite, or make a
+ * repeat harmless, and a job that went on without them would lose or double rows.
+ */
+final class Options {
+    private static final List<String> OF_SCANS = List.of("filesPerTask");
+    private static final List<String> OF_FILES = List.of("compression", "parquet.compression", "maxRecordsPerFile");
+    private static final List<String> OF_TRANSACTIONS = List.of("readVersion", "isolation");
+    private static final List<String> OF_STREAMS = List.of("checkpointLocation", "queryName");
+
+    /** These change nothing: a read has all of the table's columns, and rows that do not fit them are refused. */
+    private static final List<String> OF_SCHEMAS = List.of("mergeSchema", "overwriteSchema");
+
+    /** How Spark marks the options that it sets itself. */
+    private static final String INTERNAL_PREFIX = "__";
+
+    private Options() {}
+
+    /** Spark itself turns the two options for time travel into the version that it loads. */
+    static void requireForRead(CaseInsensitiveStringMap options) {
+        SQLConf settings = SQLConf.get();
+        String version = settings.getConf(SQLConf.TIME_TRAVEL_VERSION_KEY());
+        String timestamp = settings.getConf(SQLConf.TIME_TRAVEL_TIMESTAMP_KEY());
+        require(
+                options,
+                Stream.of(OF_SCANS, OF_SCHEMAS, List.of(version, timestamp)),
+                "read",
+                "It has " + version + ", " + timestamp + " and filesPerTask. A read gives all rows of one version;"
+                        + " 'ledgerline changes' lists the files that later ones added and removed.");
+    }
+
+    /** Also for the scan of a statement's target, to which Spark gives the same options. */
+    static void requireForWrite(CaseInsensitiveStringMap options) {
+        require(
+                options,
+                Stream.of(OF_FILES, OF_TRANSACTIONS, OF_STREAMS, OF_SCHEMAS, OF_SCANS),
+                "write",
+                "Nothing was written. It has compression, maxRecordsPerFile, readVersion and isolation. To overwrite"
+                        + " some partitions, use writeTo(table).overwrite(condition).");
+    }
+
+    static void requireForStream(CaseInsensitiveStringMap options) {
+        require(
+                options,
+                Stream.of(OF_FILES, OF_STREAMS, OF_SCHEMAS),
+                "stream",
+                "Nothing was written. A stream only appends; use foreachBatch for a write that depends on a read.");
+    }
+
+    private static void require(
+            CaseInsensitiveStringMap options, Stream<List<String>> groups, String kind, String remedy) {
+        List<String> known = groups.flatMap(List::stream).toList();
+        List<String> unknown = options.asCaseSensitiveMap().entrySet().stream()
+                .filter(option -> !statesTheDefault(option))
+                .map(Map.Entry::getKey)
+                .filter(name ->
+                        !name.startsWith(INTERNAL_PREFIX) && known.stream().noneMatch(name::equalsIgnoreCase))
+                .sorted()
+                .toList();
+        if (!unknown.isEmpty()) {
+            throw LedgerlineException.badRequest(
+                    "Ledgerline has no " + kind + " option '" + String.join("' or '", unknown) + "'. " + remedy);
+        }
+    }
+
+    private static boolean statesTheDefault(Map.Entry<String, String> option) {
+        return option.getKey().equalsIgnoreCase("partitionOverwriteMode")
+                && "static".equalsIgnoreCase(option.getValue());
+    }
+}
