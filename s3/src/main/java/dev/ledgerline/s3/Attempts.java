@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.apache.hc.core5.http.NoHttpResponseException;
@@ -35,11 +36,15 @@ final class Attempts {
     /** The slowest transfer that the first attempt waits for: 250 kB a second. */
     private static final long BYTES_PER_MILLI = 250;
 
+    /** The data files that this process is sending or fetching, all over one link. */
+    private static final AtomicInteger FILE_TRANSFERS = new AtomicInteger();
+
     private final String action;
     private final String location;
     private final Platform platform;
     private final long deadlineNanos;
     private long bytes;
+    private boolean isFileTransfer;
     private int failures;
     private int timeouts;
     private int throttled;
@@ -56,6 +61,22 @@ final class Attempts {
         this.bytes = bytes;
         this.platform = platform;
         this.deadlineNanos = platform.nanoTime() + IoClass.current().deadline().toNanos();
+    }
+
+    /**
+     * Runs the transfer of a data file, of which there may be dozens at once. If it times out and the store then answers
+     * the question, it gets the time that its share of the link needs.
+     */
+    <T> T transferFile(
+            Function<AwsRequestOverrideConfiguration, T> request,
+            ToLongFunction<AwsRequestOverrideConfiguration> question) {
+        isFileTransfer = true;
+        FILE_TRANSFERS.incrementAndGet();
+        try {
+            return run(request, question);
+        } finally {
+            FILE_TRANSFERS.decrementAndGet();
+        }
     }
 
     /** Repeats {@code request}, which must be safe to repeat, until it returns or fails for good. */
@@ -85,7 +106,7 @@ final class Attempts {
                 if (due == null) {
                     return request.apply(settings);
                 }
-                bytes = Math.max(bytes, due.applyAsLong(settings));
+                bytes = Math.max(bytes, due.applyAsLong(settings)) * (isFileTransfer ? FILE_TRANSFERS.get() : 1);
                 unasked = null;
             } catch (LedgerlineException own) {
                 throw own;

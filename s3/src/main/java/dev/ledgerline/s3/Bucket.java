@@ -93,6 +93,13 @@ final class Bucket {
         return putIfAbsent(key, length, content, new Attempts("create", location(key), length), false);
     }
 
+    /** Like {@link #putIfAbsent}, for one of many data files that may share a slow link. */
+    boolean putFile(String key, long length, Supplier<InputStream> content) {
+        Attempts attempts = new Attempts("create", location(key), length);
+        return attempts.transferFile(
+                creation(key, length, content, attempts, false), timeout -> likelySize(key, timeout));
+    }
+
     /** Like {@link #putIfAbsent}, for a key that others may want while this process is frozen amid its request. */
     boolean contend(String key, long length, Supplier<InputStream> content) {
         boolean isStaged = length > Store.ONE_WRITE_BYTES && staged.isNeeded();
@@ -114,6 +121,11 @@ final class Bucket {
 
     private boolean putIfAbsent(
             String key, long length, Supplier<InputStream> content, Attempts attempts, boolean isStaged) {
+        return attempts.run(creation(key, length, content, attempts, isStaged));
+    }
+
+    private Function<AwsRequestOverrideConfiguration, Boolean> creation(
+            String key, long length, Supplier<InputStream> content, Attempts attempts, boolean isStaged) {
         if (length > LARGEST_PUT_BYTES) {
             throw LedgerlineException.tooLarge(
                     "%s would have %s, but one S3 object may have 5 GB here. Write smaller files."
@@ -123,7 +135,7 @@ final class Bucket {
         String md5 = md5Of(key, content);
         RequestBody body = RequestBody.fromContentProvider(
                 ContentStreamProvider.fromInputStreamSupplier(content), length, "application/octet-stream");
-        return attempts.run(timeout -> {
+        return timeout -> {
             try {
                 if (isStaged) {
                     staged.put(key, body, md5, Map.of(WRITE_TOKEN, token), timeout);
@@ -149,7 +161,7 @@ final class Bucket {
                 staged.learnFrom(refusal.awsErrorDetails().sdkHttpResponse());
                 return attempts.isRetry() && token.equals(tokenOf(key));
             }
-        });
+        };
     }
 
     /** The one checksum that every S3 server compares, so that none keeps bytes that were damaged on their way. */
@@ -163,11 +175,18 @@ final class Bucket {
 
     /** Empty if there is no such object. */
     <T> Optional<T> get(String key, long expectedBytes, Body.Reader<T> reader) {
-        return get(
-                GetObjectRequest.builder().key(key),
-                key,
-                expectedBytes,
-                (reply, stream) -> reader.read(Body.whole(reply, stream)));
+        return new Attempts("read", location(key), expectedBytes)
+                .run(wholeRead(key, reader), timeout -> likelySize(key, timeout));
+    }
+
+    /** Like {@link #get}, for one of many data files that may share a slow link. */
+    <T> Optional<T> getFile(String key, long expectedBytes, Body.Reader<T> reader) {
+        return new Attempts("read", location(key), expectedBytes)
+                .transferFile(wholeRead(key, reader), timeout -> likelySize(key, timeout));
+    }
+
+    private <T> Function<AwsRequestOverrideConfiguration, Optional<T>> wholeRead(String key, Body.Reader<T> reader) {
+        return read(GetObjectRequest.builder().key(key), (reply, stream) -> reader.read(Body.whole(reply, stream)));
     }
 
     /**
@@ -179,7 +198,8 @@ final class Bucket {
         GetObjectRequest.Builder request =
                 GetObjectRequest.builder().key(key).range("bytes=" + offset + "-" + (offset + length - 1));
         try {
-            return get(request, key, length, (reply, stream) -> reader.read(Body.range(reply, stream, offset, length)))
+            return new Attempts("read", location(key), length)
+                    .run(read(request, (reply, stream) -> reader.read(Body.range(reply, stream, offset, length))))
                     .orElseThrow(() -> CorruptException.missing(key));
         } catch (StoreException failure) {
             if (failure.getCause() instanceof S3Exception refusal && refusal.statusCode() == 416) {
@@ -290,13 +310,9 @@ final class Bucket {
     }
 
     /** A 404 for a missing bucket, or from something that is no S3 server, must not pass for an absent object. */
-    private <T> Optional<T> get(
-            GetObjectRequest.Builder request,
-            String key,
-            long expectedBytes,
-            ResponseTransformer<GetObjectResponse, T> reader) {
-        boolean isWhole = request.build().range() == null;
-        Function<AwsRequestOverrideConfiguration, Optional<T>> get = timeout -> {
+    private <T> Function<AwsRequestOverrideConfiguration, Optional<T>> read(
+            GetObjectRequest.Builder request, ResponseTransformer<GetObjectResponse, T> reader) {
+        return timeout -> {
             try {
                 return Optional.of(client.getObject(
                         request.bucket(name).overrideConfiguration(timeout).build(), reader));
@@ -307,8 +323,6 @@ final class Bucket {
                 throw refusal;
             }
         };
-        return new Attempts("read", location(key), expectedBytes)
-                .run(get, isWhole ? timeout -> likelySize(key, timeout) : null);
     }
 
     /** Only for a deadline. What a refusal means is left to the request itself. */

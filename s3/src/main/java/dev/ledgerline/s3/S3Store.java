@@ -233,7 +233,7 @@ final class S3Store implements Store {
     @Override
     public void putFile(String name, Path source) {
         try {
-            if (!bucket.putIfAbsent(Names.checked(name), Files.size(source), () -> open(source))) {
+            if (!bucket.putFile(Names.checked(name), Files.size(source), () -> open(source))) {
                 throw StoreException.taken(bucket.location(name));
             }
         } catch (IOException failure) {
@@ -244,7 +244,7 @@ final class S3Store implements Store {
     @Override
     public void getFile(String name, Path target) {
         Body.Reader<Long> copy = body -> Files.copy(body.stream(), target, REPLACE_EXISTING);
-        if (bucket.get(name, Math.max(0, size(name)), copy).isEmpty()) {
+        if (bucket.getFile(name, Math.max(0, size(name)), copy).isEmpty()) {
             throw CorruptException.missing(name);
         }
     }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.hc.client5.http.impl.ConnectionShutdownException;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,36 @@ class AttemptsTest {
                 new ConnectionShutdownException(),
                 new NullPointerException("Connection"),
                 new IllegalStateException("Endpoint is not connected"));
+    }
+
+    @Test
+    void aFileThatSharesTheLinkGetsTheTimeForItsShareOnceTheStoreHasAnswered() {
+        assertThatThrownBy(() -> beside(31, () -> file().transferFile(this::timeOut, question -> 0)))
+                .isInstanceOf(StoreException.class);
+
+        assertThat(timeoutsMillis).containsExactly(750L + 2_000, 2 * (750L + 64_000), 4 * (750L + 64_000));
+    }
+
+    @Test
+    void aSilentStoreIsNotWaitedForAsIfFilesWereSharingTheLink() {
+        assertThatThrownBy(() -> beside(31, () -> file().transferFile(this::timeOut, this::timeOut)))
+                .isInstanceOf(StoreException.class);
+
+        assertThat(timeoutsMillis).containsExactly(750L + 2_000, 1_500L, 3_000L);
+    }
+
+    private Attempts file() {
+        return new Attempts("read", "s3://bucket/file", 500_000, clock);
+    }
+
+    private long beside(int transfers, LongSupplier work) {
+        return transfers == 0
+                ? work.getAsLong()
+                : file().transferFile(settings -> beside(transfers - 1, work), question -> 0);
+    }
+
+    private long timeOut(AwsRequestOverrideConfiguration settings) {
+        return fail(settings, Duration.ZERO, new CancellationException()).length();
     }
 
     @ParameterizedTest
