@@ -78,8 +78,8 @@ public final class IcebergCatalog {
 
     private void config(Exchange exchange) {
         Map<String, String> defaults = Map.of("snapshot-loading-mode", "refs");
-        // PyIceberg would otherwise look for manifests. Java clients are told so with each table.
-        Map<String, String> overrides = Map.of("rest-scan-planning-enabled", "true");
+        // PyIceberg would otherwise look for manifests. 0.11 reads the first name, and 0.12 the second.
+        Map<String, String> overrides = Map.of("rest-scan-planning-enabled", "true", "scan-planning-mode", "server");
         exchange.sendJson(200, Map.of("defaults", defaults, "overrides", overrides, "endpoints", endpoints));
     }
 

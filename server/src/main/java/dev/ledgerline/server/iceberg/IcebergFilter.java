@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Translates an Iceberg filter. Whatever it does not understand keeps every file.
  *
  * <p>Iceberg's logic has two values, so a null is "not equal" to everything; hence negations are pushed down to the
- * terms, where the null case can be spelled out.
+ * terms, where the null case can be spelled out. A null or a NaN is neither less nor greater than a value, so no
+ * comparison is the opposite of another.
  */
 final class IcebergFilter {
     private static final Map<String, String> OPPOSITES = opposites(
@@ -36,10 +37,6 @@ final class IcebergFilter {
             "not-in",
             "starts-with",
             "not-starts-with",
-            "lt",
-            "gt-eq",
-            "gt",
-            "lt-eq",
             "and",
             "or",
             "true",
@@ -79,6 +76,9 @@ final class IcebergFilter {
         String written = typeOf(filter);
         if (written.equals("not")) {
             return translate(filter.path("child"), !negated);
+        }
+        if (negated && OPERATORS.containsKey(written)) {
+            return negatedComparison(written, filter);
         }
         String type = negated ? OPPOSITES.getOrDefault(written, "") : written;
         return switch (type) {
@@ -131,18 +131,40 @@ final class IcebergFilter {
             return new Expression.Not(isNull);
         }
         if (type.startsWith("not-")) {
-            Expression positive = positiveTerm(OPPOSITES.getOrDefault(type, ""), leaf, filter);
-            return new Expression.Or(List.of(new Expression.Not(positive), isNull));
+            return negation(OPPOSITES.getOrDefault(type, ""), leaf, filter);
         }
         return positiveTerm(type, leaf, filter);
+    }
+
+    /** A plan's conditions take NaN for the greatest number, so they would not find it under "not greater". */
+    private Expression negatedComparison(String type, JsonNode filter) {
+        Leaf leaf = leafOf(filter);
+        if (leaf == null) {
+            return Constant.UNDECIDED;
+        }
+        Expression otherOrNull = negation(type, leaf, filter);
+        return isFloating(leaf.type()) ? new Expression.Or(List.of(otherOrNull, isNan(leaf))) : otherOrNull;
+    }
+
+    private static Expression negation(String type, Leaf leaf, JsonNode filter) {
+        return new Expression.Or(
+                List.of(new Expression.Not(positiveTerm(type, leaf, filter)), new Expression.IsNull(leaf.path())));
+    }
+
+    private static boolean isFloating(DataType type) {
+        return type == Primitive.FLOAT || type == Primitive.DOUBLE;
+    }
+
+    private static Expression isNan(Leaf leaf) {
+        return new Expression.Comparison(leaf.path(), Operator.EQUAL, new Literal(Double.NaN));
     }
 
     private static Expression positiveTerm(String type, Leaf leaf, JsonNode filter) {
         DataType column = leaf.type();
         JsonNode value = either(filter, "value", "right");
         JsonNode values = filter.path("values").isObject() ? filter.at("/values/values") : filter.path("values");
-        if (type.equals("is-nan") && (column == Primitive.FLOAT || column == Primitive.DOUBLE)) {
-            return new Expression.Comparison(leaf.path(), Operator.EQUAL, new Literal(Double.NaN));
+        if (type.equals("is-nan") && isFloating(column)) {
+            return isNan(leaf);
         }
         if (type.equals("starts-with")
                 && column == Primitive.STRING

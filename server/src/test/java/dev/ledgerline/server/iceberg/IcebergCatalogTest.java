@@ -131,7 +131,7 @@ class IcebergCatalogTest {
         assertThat(ids("nulls", not(equal("day", "2026-12-01")))).containsExactly(1, 9);
         assertThat(ids("nulls", notIn("day", "2026-12-01", "2026-12-02"))).containsExactly(9);
         assertThat(ids("nulls", isNull("day"))).containsExactly(9);
-        assertThat(ids("nulls", not(lessThan("day", "2026-12-02")))).containsExactly(1);
+        assertThat(ids("nulls", not(lessThan("day", "2026-12-02")))).containsExactly(1, 9);
     }
 
     @Test
