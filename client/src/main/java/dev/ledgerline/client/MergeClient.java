@@ -1,6 +1,7 @@
 package dev.ledgerline.client;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.client.transport.Request;
@@ -44,9 +45,21 @@ public final class MergeClient {
         routes.transport().send(routes.read("POST", route + "/tasks/" + task + "/lease"));
     }
 
-    /** Commits all results as one version, and returns it. A repeat returns the same one. */
+    /** Commits all results as one version, and returns it. A repeat returns the same one while keys are kept. */
     public long commit() {
-        return routes.version(routes.write("POST", route + "/commit").lengthy());
+        try {
+            return routes.version(routes.write("POST", route + "/commit").lengthy());
+        } catch (Refusal refusal) {
+            if (refusal.code() != ErrorCode.NOT_FOUND || !refusal.followsLostReply()) {
+                throw refusal;
+            }
+            // A committed merge is forgotten with its key, or with its table.
+            throw new LedgerlineException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The commit of merge " + id + " went unanswered, and the coordinators no longer know that merge."
+                            + " The write may have happened.",
+                    refusal);
+        }
     }
 
     public void abandon() {

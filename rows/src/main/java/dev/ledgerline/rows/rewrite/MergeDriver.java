@@ -16,11 +16,15 @@ import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.rows.data.TableFolder;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,24 +46,69 @@ final class MergeDriver {
     private final LedgerlineClient client;
     private final TableClient table;
     private final RewriteOptions options;
+    private final String tableId;
     private final Store store;
 
-    MergeDriver(LedgerlineClient client, TableClient table, String location, RewriteOptions options) {
+    MergeDriver(LedgerlineClient client, TableClient table, TableInfo info, RewriteOptions options) {
         this.client = client;
         this.table = table;
         this.options = options;
-        store = new TableFolder(location).store();
+        tableId = info.id();
+        store = new TableFolder(info.location()).store();
+    }
+
+    /** @param where holds for every row that the work may touch */
+    RewriteReport delete(String where, Work.Delete work) {
+        return repeat(() -> {
+            TableInfo read = table.describe();
+            return complete(read, open(read, Work.DELETE, where, work), work, staging -> {});
+        });
     }
 
     /**
-     * @param where holds for every row that the work may touch
-     * @param stage makes the work for one attempt, storing what its tasks need
+     * Workers need the source from the moment that the merge opens, which is before it has a folder to list it in. Until
+     * then a writer's note does, for vacuum.
+     *
+     * @param workOn makes the work, given the source's name in the store
      */
-    RewriteReport run(String operation, String where, Function<Store, Work> stage) {
+    RewriteReport upsert(String where, Path rows, Function<String, Work.Upsert> workOn) {
+        WriteNotes notes = new WriteNotes(store, Platform.system());
+        return repeat(() -> {
+            Work.Upsert work = workOn.apply(Staging.newSourceName());
+            List<String> source = List.of(work.source());
+            List<String> noteNames = notes.write(tableId, source);
+            store.putFile(work.source(), rows);
+            TableInfo read;
+            MergeInfo opened;
+            try {
+                read = table.describe();
+                opened = open(read, Work.UPSERT, where, work);
+            } catch (LedgerlineException e) {
+                discard(source, () -> notes.withdraw(noteNames));
+                throw e;
+            }
+            return complete(read, opened, work, staging -> {
+                staging.announce(tableId, read.version(), source);
+                notes.withdraw(noteNames);
+            });
+        });
+    }
+
+    /** A merge that has opened unseen has no use for its source either, since nobody will commit it. */
+    private void discard(List<String> source, Runnable afterwards) {
+        try {
+            store.delete(source);
+            afterwards.run();
+        } catch (LedgerlineException e) {
+            LOG.warn("The merge's source is left for vacuum to delete: {}", e.detail());
+        }
+    }
+
+    private static RewriteReport repeat(Supplier<RewriteReport> merge) {
         for (int attempt = 1; ; attempt++) {
             long start = System.nanoTime();
             try {
-                return attempt(operation, where, stage.apply(store));
+                return merge.get();
             } catch (LedgerlineException e) {
                 if (e.code() != ErrorCode.CONFLICT || attempt == MAX_ATTEMPTS) {
                     throw e;
@@ -73,24 +122,23 @@ final class MergeDriver {
         }
     }
 
-    private RewriteReport attempt(String operation, String where, Work work) {
-        TableInfo read = table.describe();
+    private MergeInfo open(TableInfo read, String operation, String where, Work work) {
         int tasks = options.tasks() != 0
                 ? options.tasks()
                 : countTasks(PlanRequest.where(where).at(At.version(read.version())));
-        MergeInfo opened = table.openMerge(MergeRequest.of(where, tasks)
+        return table.openMerge(MergeRequest.of(where, tasks)
                 .withReadVersion(read.version())
                 .withIsolation(options.serializable() ? MergeRequest.SERIALIZABLE : null)
                 .withWork(tasks > 1 || options.workersOnly() ? work.toJson() : null)
                 .withOperation(operation)
                 .withAuthor(options.author()));
+    }
+
+    private RewriteReport complete(TableInfo read, MergeInfo opened, Work work, Consumer<Staging> prepare) {
         MergeClient merge = table.merge(opened.id());
         Staging staging = new Staging(store, opened.id());
         try {
-            staging.announce(
-                    read.id(),
-                    read.version(),
-                    work instanceof Work.Upsert upsert ? List.of(upsert.source()) : List.of());
+            prepare.accept(staging);
             completeTasks(read, opened, work, staging);
             Task.Counts total = addUp(staging, opened.tasks());
             boolean changes = total.matchedRows() + total.insertedRows() > 0;
@@ -177,8 +225,8 @@ final class MergeDriver {
                 merge.abandon();
             }
             Sweep.run(table, store);
-        } catch (LedgerlineException e) {
-            LOG.warn("Could not clean up after the merge {}: {}", merge.id(), e.detail());
+        } catch (RuntimeException e) {
+            LOG.warn("Could not clean up after the merge {}: {}", merge.id(), e.getMessage());
         }
     }
 

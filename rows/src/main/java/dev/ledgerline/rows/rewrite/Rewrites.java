@@ -27,7 +27,7 @@ public final class Rewrites {
         TableInfo info = client.table(name).describe();
         table = client.table(name).withId(info.id());
         definition = info.definition();
-        driver = new MergeDriver(client, table, info.location(), options);
+        driver = new MergeDriver(client, table, info, options);
     }
 
     public RewriteReport delete(String where) {
@@ -36,7 +36,7 @@ public final class Rewrites {
         try (Engine engine = Engine.open()) {
             condition = new DeleteRule(engine, table.name(), definition, work).scanCondition();
         }
-        return driver.run(Work.DELETE, condition, store -> work);
+        return driver.delete(condition, work);
     }
 
     public RewriteReport upsert(Path file, List<String> keyNames, TextOptions text) {
@@ -56,11 +56,10 @@ public final class Rewrites {
             Path staged = engine.scratch().newPath();
             engine.execute("COPY " + rows + " TO " + Sql.text(staged.toString()) + " (FORMAT parquet)");
             String condition = Pushdown.acceptedOrAll(KeyCondition.of(engine, rows, keys), definition);
-            return driver.run(Work.UPSERT, condition, store -> {
-                String name = Staging.newSourceName();
-                store.putFile(name, staged);
-                return new Work.Upsert(name, names(keys), names(columns), GivenFields.paths(definition.schema()));
-            });
+            return driver.upsert(
+                    condition,
+                    staged,
+                    name -> new Work.Upsert(name, names(keys), names(columns), GivenFields.paths(definition.schema())));
         }
     }
 
