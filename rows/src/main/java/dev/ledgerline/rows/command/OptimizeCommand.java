@@ -2,6 +2,7 @@ package dev.ledgerline.rows.command;
 
 import static dev.ledgerline.command.Counts.count;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.command.ByteSize;
 import dev.ledgerline.rows.Rows;
 import dev.ledgerline.rows.rewrite.Optimize;
@@ -25,6 +26,12 @@ final class OptimizeCommand extends RowsCommand {
     @Override
     String run(Rows rows, String table, @Nullable String author) {
         OptimizeReport report = rows.optimize(table, where, targetBytes, author);
+        if (report.packedFiles() == 0 && report.contestedFiles() > 0) {
+            throw LedgerlineException.conflict(
+                    "Packed nothing, because other work was using " + count(report.contestedFiles(), "small file")
+                            + ". Run it again; 'ledgerline merges " + table + "' lists the merges that are open.",
+                    report.version());
+        }
         String done = report.packedFiles() == 0
                 ? "There was nothing to pack at version " + report.version() + "."
                 : "Version %s: packed %s into %s."

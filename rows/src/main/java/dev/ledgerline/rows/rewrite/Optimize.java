@@ -10,22 +10,29 @@ import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.command.Counts;
 import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.NewFiles;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Packs small files into large ones. Each batch is a commit of its own that changes no row, so an interrupted run keeps
- * what it has done, and a batch that loses to another writer is left for the next run.
+ * what it has done, and a batch that loses to another writer goes on without the files that were taken.
  */
 public final class Optimize {
     public static final long DEFAULT_TARGET_BYTES = 128L << 20;
+
+    private static final int PARTS = 4;
 
     private final TableClient table;
     private final TableInfo read;
@@ -33,6 +40,11 @@ public final class Optimize {
     private final CommitOptions commit;
     private final TableFolder folder;
     private final PlannedFiles planned;
+    private final TakenFiles taken;
+
+    /** The files that this run has written for the present batch. */
+    private final Set<String> pieces = new HashSet<>();
+
     private long version;
     private long packedFiles;
     private long newFiles;
@@ -44,13 +56,10 @@ public final class Optimize {
         table = named.withId(read.id());
         version = read.version();
         // It depends on no rows but those of the files that it removes.
-        commit = CommitOptions.NONE
-                .withReadVersion(version)
-                .withWhere("FALSE")
-                .withOperation("optimize")
-                .withAuthor(author);
+        commit = CommitOptions.NONE.withWhere("FALSE").withOperation("optimize").withAuthor(author);
         folder = new TableFolder(read.location());
         planned = new PlannedFiles(table);
+        taken = new TakenFiles(table, version);
     }
 
     /**
@@ -66,30 +75,71 @@ public final class Optimize {
         Optimize run = new Optimize(table, targetBytes, author);
         try (Engine engine = Engine.open();
                 Plan plan = run.table.plan(PlanRequest.where(where).at(At.version(run.read.version())))) {
-            SmallFiles.forEachBatch(engine, plan, targetBytes, run::pack);
+            SmallFiles.forEachBatch(engine, run.table, plan, run.read.version(), targetBytes, run::packBatch);
+        } catch (LedgerlineException e) {
+            throw run.withProgress(e);
         }
         return new OptimizeReport(run.version, run.packedFiles, run.newFiles, run.contestedFiles);
     }
 
-    private void pack(List<DataFile> batch) {
-        List<DataFile> free = planned.without(batch);
-        contestedFiles += batch.size() - free.size();
-        List<DataFile> files = withCompany(free);
+    private void packBatch(List<DataFile> batch) {
+        pieces.clear();
+        pack(free(batch));
+    }
+
+    /**
+     * Packs files that were free a moment ago. Each lost race leaves at least one of them out, so it ends.
+     *
+     * @return the files that hold their rows afterwards, in the same order, but for those that other work has taken
+     */
+    private List<DataFile> pack(List<DataFile> candidates) {
+        List<DataFile> files = withCompany(candidates);
         if (files.isEmpty()) {
-            return;
+            return candidates;
         }
         NewFiles packed = rewrite(files);
         // A merge that opened during the rewrite would have to start again.
-        if (planned.without(files).size() < files.size()) {
+        List<DataFile> rest = free(candidates);
+        if (!new HashSet<>(rest).containsAll(files)) {
             packed.discard();
-            contestedFiles += files.size();
-        } else if (tryCommit(files, packed)) {
-            packedFiles += files.size();
-            newFiles += packed.entries().size();
-            packed.keep();
-        } else {
-            contestedFiles += files.size();
+            return packInParts(rest);
         }
+        try {
+            commit(files, packed);
+        } catch (LedgerlineException e) {
+            packed.discardIfRefused(e);
+            List<DataFile> left = e.code() == ErrorCode.CONFLICT ? free(rest) : rest;
+            if (left.size() == rest.size()) {
+                throw e;
+            }
+            return packInParts(left);
+        }
+        Set<DataFile> replaced = new HashSet<>(files);
+        return Stream.concat(rest.stream().filter(file -> !replaced.contains(file)), packed.entries().stream())
+                .toList();
+    }
+
+    /** A plain repeat would be as slow, and lose again. The parts are quicker, and so is joining their few files. */
+    private List<DataFile> packInParts(List<DataFile> files) {
+        if (files.size() < 2 * PARTS) {
+            return pack(files);
+        }
+        List<DataFile> results = new ArrayList<>();
+        for (int part = 0; part < PARTS; part++) {
+            results.addAll(pack(free(files.subList(part * files.size() / PARTS, (part + 1) * files.size() / PARTS))));
+        }
+        return pack(free(results));
+    }
+
+    /** Leaves out the files that other work has taken or planned, and counts them. */
+    private List<DataFile> free(List<DataFile> files) {
+        List<DataFile> free = taken.without(planned.without(files));
+        contestedFiles += originalsAmong(files) - originalsAmong(free);
+        return free;
+    }
+
+    private long originalsAmong(List<DataFile> files) {
+        return files.stream().filter(file -> !pieces.contains(file.path())).count();
     }
 
     /** A file that is alone in its partition would only be copied. */
@@ -109,21 +159,29 @@ public final class Optimize {
         }
     }
 
-    private boolean tryCommit(List<DataFile> files, NewFiles packed) {
-        try {
-            version = table.commit(
-                    packed.guard(Actions.buffered(actions -> {
-                        packed.entries().forEach(file -> actions.add(file.withDataChange(false)));
-                        files.forEach(file -> actions.remove(file.path(), false));
-                    })),
-                    commit);
-            return true;
-        } catch (LedgerlineException e) {
-            packed.discardIfRefused(e);
-            if (e.code() == ErrorCode.CONFLICT) {
-                return false;
-            }
-            throw e;
-        }
+    private void commit(List<DataFile> files, NewFiles packed) {
+        version = table.commit(
+                packed.guard(Actions.buffered(actions -> {
+                    packed.entries().forEach(file -> actions.add(file.withDataChange(false)));
+                    files.forEach(file -> actions.remove(file.path(), false));
+                })),
+                commit.withReadVersion(taken.version()));
+        taken.passOver(version);
+        long originals = originalsAmong(files);
+        packedFiles += originals;
+        newFiles += packed.entries().size() - (files.size() - originals);
+        packed.entries().forEach(file -> pieces.add(file.path()));
+        packed.keep();
+    }
+
+    /** The failure of one batch says that nothing was written, which is not true of the run. */
+    private LedgerlineException withProgress(LedgerlineException failure) {
+        return packedFiles == 0
+                ? failure
+                : new LedgerlineException(
+                        failure.code(),
+                        "Packed %s, up to version %s. Then a batch failed: %s"
+                                .formatted(Counts.count(packedFiles, "file"), version, failure.detail()),
+                        failure);
     }
 }

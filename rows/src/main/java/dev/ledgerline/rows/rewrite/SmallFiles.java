@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
+import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.duck.Engine;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -44,7 +45,13 @@ final class SmallFiles {
     /**
      * Passes on batches that hold at most one bin of each partition. The engine is busy until the last has returned.
      */
-    static void forEachBatch(Engine engine, Plan plan, long targetBytes, Consumer<List<DataFile>> packer) {
+    static void forEachBatch(
+            Engine engine,
+            TableClient table,
+            Plan plan,
+            long version,
+            long targetBytes,
+            Consumer<List<DataFile>> packer) {
         String files = engine.fill("part VARCHAR, arrived BIGINT, path VARCHAR, size BIGINT, root VARCHAR", rows -> {
             for (DataFile file : plan) {
                 // Two files of half the target would not make a better one.
@@ -58,8 +65,9 @@ final class SmallFiles {
                 }
             }
         });
+        Arrivals.fillIn(engine, files, table, version);
         SmallFiles bins = new SmallFiles(targetBytes, packer);
-        String sorted = engine.keep("FROM " + files + " ORDER BY part, arrived, path");
+        String sorted = engine.keep("FROM " + files + " ORDER BY part, arrived, version, path");
         if (!engine.tryStream("FROM " + sorted, bins::addAll)) {
             engine.read("FROM " + sorted, bins::addAll);
         }

@@ -167,7 +167,7 @@ final class RowRules {
     private boolean mayFail(Command command) {
         int status = command.status();
         if (status == Command.KILLED
-                || (status == CONFLICT && (metRival(command) || metBackdatedNote(command)))
+                || (status == CONFLICT && (metRival(command) || metOpenMerge(command) || metBackdatedNote(command)))
                 || ((status == TRY_LATER || status == OUTCOME_UNKNOWN) && couldNotBeServed(command))) {
             return true;
         }
@@ -190,6 +190,17 @@ final class RowRules {
                                 && !rival.equals(command)
                                 && REWRITING.contains(rival.work().verb())
                                 && rival.start() <= command.end());
+    }
+
+    /** Whether it is an optimize that left its files to a merge, which stays open if its command has failed. */
+    private boolean metOpenMerge(Command command) {
+        return command.work().verb() == Verb.OPTIMIZE
+                && command.said().contains("Packed nothing")
+                && commands.stream()
+                        .filter(other -> other.work().verb() == Verb.MERGE
+                                || other.work().verb() == Verb.DELETE)
+                        .anyMatch(other -> other.start() <= command.end()
+                                && (other.end() >= command.start() || other.status() != 0));
     }
 
     private boolean metBackdatedNote(Command command) {
