@@ -6,6 +6,7 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.parquet.WrittenFile;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.query.Pushdown;
@@ -55,6 +56,7 @@ public final class Rewrites {
             requireDistinct(engine, rows, keys, file);
             Path staged = engine.scratch().newPath();
             engine.execute("COPY " + rows + " TO " + Sql.text(staged.toString()) + " (FORMAT parquet)");
+            WrittenFile.finish(staged);
             String condition = Pushdown.acceptedOrAll(KeyCondition.of(engine, rows, keys), definition);
             return driver.upsert(
                     condition,
