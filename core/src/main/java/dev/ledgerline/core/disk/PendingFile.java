@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.SteadyClock;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Upload;
@@ -22,6 +23,8 @@ import java.time.Duration;
  * is there the folder is not empty, so nobody can remove it.
  */
 final class PendingFile implements Upload {
+    private static final SteadyClock CLOCK = new SteadyClock(Platform.system());
+
     /** Removing a live writer's file only makes its link fail, so this age is about thrift, not safety. */
     private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
 
@@ -51,7 +54,7 @@ final class PendingFile implements Upload {
         try {
             long writtenMillis = Files.getLastModifiedTime(temporary).toMillis();
             long dueMillis = writtenMillis + ABANDONED_AFTER.toMillis();
-            if (Platform.system().nowMillis() > dueMillis && clockMillisIn(Folders.parent(temporary)) > dueMillis) {
+            if (CLOCK.nowMillis() > dueMillis && clockMillisIn(Folders.parent(temporary)) > dueMillis) {
                 Files.delete(temporary);
             }
         } catch (IOException goneOrReadOnly) {

@@ -6,11 +6,13 @@ import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.SteadyClock;
 import java.nio.file.Path;
 
 /** What one process has, for all its tables together. */
 public record Resources(
         Platform platform,
+        SteadyClock clock,
         Cores cores,
         MemoryBudget memory,
         Cache cache,
@@ -78,6 +80,7 @@ public record Resources(
         Allowance replays = new Allowance("reads of older versions", counted / 8, platform);
         return new Resources(
                 platform,
+                new SteadyClock(platform),
                 cores,
                 new MemoryBudget(budget, platform),
                 new Cache(counted - budget, platform),

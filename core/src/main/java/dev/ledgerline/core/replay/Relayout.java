@@ -96,7 +96,7 @@ public final class Relayout {
         if (!adds.isEmpty()) {
             writes.add(() -> files.set(Rewrite.merging(storage, adds, bornSlot, Cores.Priority.BULK)));
         }
-        long nowMillis = storage.platform().nowMillis();
+        long nowMillis = storage.resources().clock().nowMillis();
         for (List<DatedRun> bucket : CompactionPolicy.buckets(RecordKind.REMOVALS, removals, definition, nowMillis)) {
             writes.add(() ->
                     records.add(mergeRecords(storage, RecordKind.REMOVALS, bucket, bornSlot, Cores.Priority.BULK)));

@@ -9,10 +9,12 @@ public record StoreDates(Store logFolder) {
     /** S3 tells whole seconds. */
     public static final long RESOLUTION_MILLIS = 1000;
 
-    /** The later of a slot's own date and the store's. */
-    long of(Slot slot) {
+    /** The later of a slot's own date and the store's, unless that lies after {@code nowMillis} and so is wrong. */
+    long of(Slot slot, long nowMillis) {
         long storedMillis = logFolder.storedMillis(Log.nameOf(slot.number())).orElse(Long.MIN_VALUE);
-        boolean isLate = storedMillis > slot.timeMillis() + RESOLUTION_MILLIS && reachBackTo(slot.timeMillis());
+        boolean isLate = storedMillis > slot.timeMillis() + RESOLUTION_MILLIS
+                && storedMillis <= nowMillis + 2 * RESOLUTION_MILLIS
+                && reachBackTo(slot.timeMillis());
         return isLate ? storedMillis : slot.timeMillis();
     }
 

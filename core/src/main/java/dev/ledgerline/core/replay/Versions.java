@@ -121,7 +121,8 @@ public final class Versions {
             return false;
         }
         Slot next = slotOf(head, version + 1);
-        long replacedMillis = next.timeMillis() < cutoffMillis ? dates.of(next) : next.timeMillis();
+        long replacedMillis =
+                next.timeMillis() < cutoffMillis ? dates.of(next, clock.latestMillis()) : next.timeMillis();
         if (replacedMillis >= cutoffMillis) {
             retained = new Landmark(head.createdSlot(), version, replacedMillis);
         }
@@ -162,7 +163,7 @@ public final class Versions {
         Landmark known = lastDated;
         if (known == null || known.createdSlot() != head.createdSlot() || known.version() != version) {
             Slot slot = slotOf(head, version);
-            long millis = dates.of(slot);
+            long millis = dates.of(slot, clock.latestMillis());
             known = new Landmark(head.createdSlot(), version, millis > slot.timeMillis() ? millis : Long.MIN_VALUE);
             lastDated = known;
         }

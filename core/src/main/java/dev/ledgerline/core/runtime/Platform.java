@@ -12,6 +12,11 @@ public interface Platform {
     /** Monotonic time, for deadlines and durations within this process. */
     long nanoTime();
 
+    /** How long the machine has been suspended, which {@link #nanoTime} does not count, since any fixed moment. */
+    default long suspendedMillis() {
+        return 0;
+    }
+
     /** Random enough to name objects uniquely across all processes. */
     long randomLong();
 

@@ -1,6 +1,9 @@
 package dev.ledgerline.core.runtime;
 
 import dev.ledgerline.api.LedgerlineException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -12,6 +15,8 @@ import java.util.concurrent.locks.ReentrantLock;
 /** The real machine. */
 final class SystemPlatform implements Platform {
     static final SystemPlatform INSTANCE = new SystemPlatform(Integer.MAX_VALUE);
+
+    private static final Path UPTIME = Path.of("/proc/uptime");
 
     // Generators seeded from the clock can repeat across a fleet that starts all at once.
     private final SecureRandom random = new SecureRandom();
@@ -30,6 +35,17 @@ final class SystemPlatform implements Platform {
     @Override
     public long nanoTime() {
         return System.nanoTime();
+    }
+
+    /** Linux's uptime goes on during a suspension, and nobody sets it. */
+    @Override
+    public long suspendedMillis() {
+        try {
+            String seconds = Files.readString(UPTIME).split(" ", 2)[0];
+            return (long) (Double.parseDouble(seconds) * 1000) - nanoTime() / 1_000_000;
+        } catch (IOException notLinux) {
+            return 0;
+        }
     }
 
     @Override

@@ -43,7 +43,7 @@ public record TableLog(
         Leadership leadership = new Leadership();
         Head head = new Head(storage, log, history, leadership);
         Versions versions = new Versions(
-                log, roots, new StoreDates(storage.store()), new RetentionClock(storage.store(), resources.platform()));
+                log, roots, new StoreDates(storage.store()), new RetentionClock(storage.store(), resources.clock()));
         return new TableLog(
                 binding.name(),
                 storage,
@@ -128,7 +128,7 @@ public record TableLog(
     }
 
     public long nowMillis() {
-        return storage.platform().nowMillis();
+        return storage.resources().clock().nowMillis();
     }
 
     /**

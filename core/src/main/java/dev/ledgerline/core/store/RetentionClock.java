@@ -1,16 +1,18 @@
 package dev.ledgerline.core.store;
 
-import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.SteadyClock;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the time for retention from two clocks, this machine's and the store's. A period begins at the later of their
- * times and must be over by the earlier, so one wrong clock can only lengthen it. Thread-safe.
+ * times and must be over by the earlier, so one wrong clock can only lengthen it. A step of either counts for nothing,
+ * unless it sets that clock to the other's time. Thread-safe.
  *
- * <p>The store is asked every few minutes, on the caller's thread. Monotonic time carries its answer on in between.
+ * <p>The store is asked every few minutes, on the caller's thread. The steady clock carries its answer on in between.
  */
 public final class RetentionClock {
     private static final Duration READ_EVERY = Duration.ofMinutes(10);
@@ -18,47 +20,63 @@ public final class RetentionClock {
     /** S3 tells whole seconds. Without this allowance, a correct clock would be set back. */
     private static final long RESOLUTION_MILLIS = 1000;
 
+    /** Two times that lie no further apart are the same, read a moment apart and rounded. */
+    private static final long AGREEMENT_MILLIS = 2 * RESOLUTION_MILLIS;
+
     private final Store store;
-    private final Platform platform;
+    private final SteadyClock own;
     private final AtomicReference<@Nullable Reading> last = new AtomicReference<>();
 
-    /** The store's time at {@code nanos}, or none if it does not tell. */
-    private record Reading(OptionalLong millis, long nanos) {
-        Reading carriedTo(long laterNanos) {
-            return millis.isEmpty()
-                    ? new Reading(millis, laterNanos)
-                    : new Reading(OptionalLong.of(millis.getAsLong() + (laterNanos - nanos) / 1_000_000), laterNanos);
+    /** The store's time, if it tells, when the machine had been up for {@code upMillis}. */
+    private record Reading(OptionalLong millis, long upMillis) {
+        Reading carriedTo(long laterMillis) {
+            return new Reading(
+                    millis.isEmpty() ? millis : OptionalLong.of(millis.getAsLong() + laterMillis - upMillis),
+                    laterMillis);
         }
     }
 
-    public RetentionClock(Store store, Platform platform) {
+    public RetentionClock(Store store, SteadyClock own) {
         this.store = store;
-        this.platform = platform;
+        this.own = own;
     }
 
     /** The time at which a period that begins now has begun by both clocks. */
     public long latestMillis() {
-        long storeMillis = storeMillis().orElse(Long.MIN_VALUE);
-        return Math.max(platform.nowMillis(), storeMillis);
+        OptionalLong storeMillis = storeMillis();
+        return Math.max(ownTime(storeMillis).steadyMillis(), storeMillis.orElse(Long.MIN_VALUE));
     }
 
     /** The time that both clocks have reached, by which to judge whether a period is over. */
     public long earliestMillis() {
         OptionalLong storeMillis = storeMillis();
-        long ownMillis = platform.nowMillis();
+        SteadyClock.Reading now = ownTime(storeMillis);
+        // A step back may have put a fast clock right.
+        long ownMillis = Math.min(now.steadyMillis(), now.machineMillis());
         return storeMillis.isEmpty() ? ownMillis : Math.min(ownMillis, storeMillis.getAsLong() + RESOLUTION_MILLIS);
+    }
+
+    private SteadyClock.Reading ownTime(OptionalLong storeMillis) {
+        SteadyClock.Reading now = own.read();
+        if (storeMillis.isPresent()
+                && agree(storeMillis.getAsLong(), now.machineMillis())
+                && !agree(storeMillis.getAsLong(), now.steadyMillis())) {
+            own.adoptStep();
+            return own.read();
+        }
+        return now;
     }
 
     private OptionalLong storeMillis() {
         Reading known = last.get();
         if (known == null) {
-            return read().millis();
+            return read(new Reading(OptionalLong.empty(), 0));
         }
-        Reading now = known.carriedTo(platform.nanoTime());
+        Reading now = known.carriedTo(own.read().upMillis());
         // One thread asks, and the others go on with the old answer.
-        if (now.nanos() - known.nanos() > READ_EVERY.toNanos() && last.compareAndSet(known, now)) {
+        if (now.upMillis() - known.upMillis() > READ_EVERY.toMillis() && last.compareAndSet(known, now)) {
             try {
-                return read().millis();
+                return read(now);
             } catch (StoreException unanswered) {
                 return now.millis();
             }
@@ -66,9 +84,31 @@ public final class RetentionClock {
         return now.millis();
     }
 
-    private Reading read() {
-        Reading reading = new Reading(store.clockMillis(""), platform.nanoTime());
-        last.set(reading);
-        return reading;
+    private OptionalLong read(Reading before) {
+        long askedMillis = own.read().upMillis();
+        OptionalLong told = store.clockMillis("");
+        SteadyClock.Reading now = own.read();
+        OptionalLong expected = before.carriedTo(now.upMillis()).millis();
+        OptionalLong believed = told.isEmpty()
+                ? told
+                : OptionalLong.of(withoutStep(told.getAsLong(), now.upMillis() - askedMillis, expected, now));
+        last.set(new Reading(believed, now.upMillis()));
+        return believed;
+    }
+
+    /** @param tookMillis how long ago the store may have looked at its clock */
+    private static long withoutStep(long toldMillis, long tookMillis, OptionalLong expected, SteadyClock.Reading now) {
+        LongPredicate couldBe = millis ->
+                millis >= toldMillis - AGREEMENT_MILLIS && millis <= toldMillis + tookMillis + AGREEMENT_MILLIS;
+        if (couldBe.test(now.steadyMillis()) || expected.stream().anyMatch(couldBe)) {
+            return toldMillis;
+        }
+        // A store that has made the same step as this machine has the same clock.
+        return expected.orElse(
+                couldBe.test(now.machineMillis()) ? toldMillis - now.machineMillis() + now.steadyMillis() : toldMillis);
+    }
+
+    private static boolean agree(long millis, long otherMillis) {
+        return Math.abs(millis - otherMillis) <= AGREEMENT_MILLIS;
     }
 }

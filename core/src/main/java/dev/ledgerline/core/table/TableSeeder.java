@@ -7,6 +7,7 @@ import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.SteadyClock;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.sort.Change;
@@ -35,6 +36,7 @@ public final class TableSeeder {
                 root,
                 new Resources(
                         clock,
+                        clock.steady,
                         resources.cores(),
                         resources.memory(),
                         resources.cache(),
@@ -56,7 +58,7 @@ public final class TableSeeder {
      * paths that the history never added, which stand for files that compaction has long since dropped.
      */
     public void commit(Change change, List<Rows> killed, Instant time) {
-        clock.nowMillis = time.toEpochMilli();
+        clock.set(time);
         TableLog log = table.log();
         CommitRequest request = CommitRequest.of(log.current().id(), change, CommitOptions.NONE, clock);
         log.sequencer()
@@ -88,16 +90,29 @@ public final class TableSeeder {
 
     private static final class SetClock implements Platform {
         private final Platform real;
+        private final SteadyClock steady;
         private volatile long nowMillis;
 
         SetClock(Platform real, Instant now) {
             this.real = real;
             this.nowMillis = now.toEpochMilli();
+            this.steady = new SteadyClock(this);
+        }
+
+        void set(Instant now) {
+            nowMillis = now.toEpochMilli();
+            steady.adoptStep();
         }
 
         @Override
         public long nowMillis() {
             return nowMillis;
+        }
+
+        /** Cancels the monotonic count, since this clock stands still. */
+        @Override
+        public long suspendedMillis() {
+            return -real.nanoTime() / 1_000_000;
         }
 
         @Override

@@ -5,6 +5,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.action.PathRules;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.SteadyClock;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
@@ -43,7 +44,7 @@ public final class WriteNotes {
     public WriteNotes(Store folder, Platform platform) {
         this.folder = folder;
         this.platform = platform;
-        this.clock = new RetentionClock(folder, platform);
+        this.clock = new RetentionClock(folder, new SteadyClock(platform));
     }
 
     /** Returns the names of the new notes. */

@@ -23,12 +23,12 @@ final class Machine implements Platform {
         this.address = address;
         this.tasks = new Scheduler.Group(address);
         this.store = world.store.newProcess();
+        resetClock();
         this.resources = world.resources(this, address);
         store.onEveryStep(step -> {
             world.truth.damage.see(step);
             world.takeStep(this, step);
         });
-        resetClock();
     }
 
     void resetClock() {

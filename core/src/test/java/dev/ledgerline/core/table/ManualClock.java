@@ -14,6 +14,7 @@ public final class ManualClock implements Platform {
     private final Random random;
     private final Map<Duration, Runnable> duringSleep = new ConcurrentHashMap<>();
     private volatile long errorMillis;
+    private volatile long suspendedMillis;
     private boolean movesInSleep = true;
 
     public ManualClock(long seed) {
@@ -40,9 +41,19 @@ public final class ManualClock implements Platform {
         errorMillis = error.toMillis();
     }
 
+    /** Lets time pass that the monotonic clock does not count. */
+    public void suspendFor(Duration duration) {
+        suspendedMillis += duration.toMillis();
+    }
+
+    @Override
+    public long suspendedMillis() {
+        return suspendedMillis;
+    }
+
     @Override
     public long nowMillis() {
-        return millis.get() + errorMillis;
+        return millis.get() + suspendedMillis + errorMillis;
     }
 
     @Override

@@ -190,15 +190,4 @@ class StoreDatesTest {
 
         assertThat(cluster.hasDataFile("notes.txt")).isTrue();
     }
-
-    @Test
-    @KnownBug("only-clock-is-wrong")
-    void aWrongClockThatIsTheStoresTooEndsNothingEarly() {
-        node.commit(Edit.remove("file-1"));
-        cluster.store.setClock(cluster.clock::nowMillis);
-        cluster.clock.setWrongBy(LONGER);
-
-        assertThat(cluster.start().table().vacuum().run(false, path -> {}).files())
-                .isZero();
-    }
 }

@@ -21,7 +21,7 @@ class WrongClockTest {
     private static final CommitOptions KEYED = CommitOptions.NONE.withIdempotencyKey("once");
 
     private final Cluster cluster = new Cluster(Cluster.DEFINITION);
-    private final Cluster.Node node = cluster.start();
+    private Cluster.Node node = cluster.start();
 
     @BeforeEach
     void giveTheStoreAClock() {
@@ -45,6 +45,8 @@ class WrongClockTest {
         node.append(12);
 
         cluster.clock.setWrongBy(MONTH);
+        node = cluster.start();
+        node.table().checkpoint(false);
         node.ledger.clean();
         node.ledger.compactDue(Compactor.Size.SMALL);
 
@@ -73,11 +75,33 @@ class WrongClockTest {
     void aSlowClockDoesNotBackdateARemoval() {
         cluster.clock.advance(MONTH);
         cluster.clock.setWrongBy(MONTH.negated());
-        node.commit(Edit.remove("file-1"));
+        cluster.start().commit(Edit.remove("file-1"));
 
         cluster.clock.setWrongBy(Duration.ZERO);
 
         assertThat(vacuum()).isZero();
+    }
+
+    @Test
+    void aClockThatIsPutRightIsFollowed() {
+        cluster.clock.setWrongBy(MONTH.negated());
+        node = cluster.start();
+        node.commit(Edit.remove("file-1"));
+
+        cluster.clock.setWrongBy(Duration.ZERO);
+        cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));
+
+        assertThat(vacuum()).isOne();
+    }
+
+    @Test
+    void aStepOfTheStoresClockDatesNoCommit() {
+        cluster.store.setClock(() -> cluster.clock.nowMillis() + MONTH.toMillis());
+        cluster.clock.advance(Duration.ofMinutes(11));
+
+        node.append(1);
+
+        assertThat(node.table().log().current().timeMillis()).isEqualTo(cluster.clock.nowMillis());
     }
 
     @Test
