@@ -96,7 +96,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Nearly every other module waits for these tests. -->
           <forkCount>0.2C</forkCount>
           <!-- For Arrow's own reader, which checks the plans. -->
           <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED</argLine>

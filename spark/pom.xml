@@ -89,12 +89,13 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <forkCount>0.13C</forkCount>
           <argLine>-Xmx2g -XX:TieredStopAtLevel=1 --add-opens=java.base/java.lang=ALL-UNNAMED
             --add-opens=java.base/java.lang.invoke=ALL-UNNAMED --add-opens=java.base/java.net=ALL-UNNAMED
             --add-opens=java.base/java.nio=ALL-UNNAMED --add-opens=java.base/java.util=ALL-UNNAMED
             --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --add-opens=java.base/sun.util.calendar=ALL-UNNAMED</argLine>
           <environmentVariables>
-            <SPARK_HOME>${project.build.directory}/spark-home</SPARK_HOME>
+            <SPARK_HOME>${project.build.directory}/spark-home-${surefire.forkNumber}</SPARK_HOME>
             <SPARK_LOCAL_IP>127.0.0.1</SPARK_LOCAL_IP>
             <SPARK_LOCAL_HOSTNAME>localhost</SPARK_LOCAL_HOSTNAME>
             <SPARK_SCALA_VERSION>2.13</SPARK_SCALA_VERSION>

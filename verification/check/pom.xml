@@ -13,6 +13,7 @@
   <properties>
     <maven.install.skip>true</maven.install.skip>
     <maven.deploy.skip>true</maven.deploy.skip>
+    <forkCount>0.07C</forkCount>
     <arrow.version>19.0.0</arrow.version>
     <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED</argLine>
   </properties>
