@@ -1,0 +1,17 @@
+# Many files failed on a slow link
+
+Fixed. Listed as faults/06.
+
+**How it showed** A query of 32 files of 0.5 MB failed on a sound link of 10 Mbit/s. The same rows in one file passed.
+
+**Cause** Each of 32 transfers had a deadline as if it had the link alone.
+
+**Fix** After a timeout, a data file's transfer asks the store a small question, as whole reads did already. If the store answers, the
+deadline is multiplied by the number of files that the process is transferring. A silent store fails as soon as before.
+
+Judged by reading: a deadline on progress cannot see an upload that lies in the socket's buffer. Fewer transfers after a timeout need several failed
+rounds to find their number, and starting with few slows every short query.
+
+**Test** `AttemptsTest`.
+
+**Cost** On such a link each file's first attempt is wasted, which at worst doubles the bytes. A transfer that stalls after the store has answered is waited for up to 32 times as long; a download still ends after 15 s without a byte.
