@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.rows.append.AppendOptions;
 import java.io.IOException;
@@ -59,7 +58,6 @@ class WritesAcrossABackupTest {
     }
 
     @Test
-    @KnownBug("write-across-a-replaced-folder")
     void norIfTheBackupIsPutBackInPlace() throws IOException {
         backUp();
         try (Proxy proxy = new Proxy(cluster, RETRY_FOR, call -> {

@@ -122,13 +122,12 @@ final class TableStore {
         withdraw(Handle.notes(tasks));
     }
 
-    /** To be called before tasks store their files. */
     WrittenFolder asItIs() {
         return new WrittenFolder(folder);
     }
 
     WrittenFolder.Paths addedBy(List<Handle> tasks) {
-        return action -> {
+        Consumer<Consumer<String>> files = action -> {
             for (RunRef run :
                     Change.concat(tasks.stream().map(Handle::change).toList()).adds()) {
                 for (EntryCursor entries = runs.open(run).entries(); entries.advance(); ) {
@@ -136,5 +135,6 @@ final class TableStore {
                 }
             }
         };
+        return new WrittenFolder.Paths(files, Handle.notes(tasks));
     }
 }

@@ -2,10 +2,13 @@ package dev.ledgerline.core.vacuum;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.store.Store;
-import java.util.OptionalLong;
+import dev.ledgerline.core.store.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,90 +16,96 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a writer from committing its files to a backup that has taken the place of the directory in which it stored
- * them. The backup has the same table id, so no coordinator can tell. Make it before the first file is stored. Thread-safe.
+ * Keeps a write from being committed, or confirmed, without its files. A backup that is put back by hand takes them
+ * away, and may leave the log as it was, so no coordinator can tell. Thread-safe.
+ *
+ * <p>Such a restore removes all that was stored within some span of time. So a large write looks at a sample of its files
+ * and of its notes, which sort by time, and at every file only if a note is gone.
  */
 public final class WrittenFolder {
     private static final Logger LOG = LoggerFactory.getLogger(WrittenFolder.class);
+    private static final int SAMPLE = 64;
+    private static final int BATCH = 1024;
+    private static final WaitingThreads THREADS = new WaitingThreads(Platform.system(), 32);
 
-    /** The paths of a writer's new files. */
-    public interface Paths {
-        void forEach(Consumer<String> action);
+    /**
+     * A writer's new files.
+     *
+     * @param files hands over their paths
+     * @param notes the names of the {@link WriteNotes} that list them
+     */
+    public record Paths(Consumer<Consumer<String>> files, List<String> notes) {
+        public void forEach(Consumer<String> action) {
+            files.accept(action);
+        }
     }
 
-    /** A new folder can get the inode of a removed one, and a copy made of hard links shares its original's dates. */
-    private record Copy(@Nullable Object identity, OptionalLong arrivedMillis) {}
-
     private final Store folder;
-    private final @Nullable Copy first;
 
     public WrittenFolder(Store folder) {
         this.folder = folder;
-        this.first = folder.isRemote() ? null : look();
     }
 
-    /** For each attempt to commit. */
+    /** For each attempt to commit. A writer that may not read the folder goes unchecked. */
     public void requireHolds(Paths written) {
-        if (looksNew(true)) {
-            require(written, ErrorCode.CONFLICT, "This attempt to commit was not sent.");
+        String remedy = "This attempt to commit was not sent.";
+        try {
+            require(written, ErrorCode.CONFLICT, remedy);
+        } catch (StoreException e) {
+            if (!e.isDenied()) {
+                throw new LedgerlineException(
+                        e.code(), "The files of this write could not be looked for. " + e.detail() + " " + remedy, e);
+            }
         }
     }
 
-    /** For a commit that has been confirmed, perhaps by the backup. A failed look does not have it run again. */
+    /** For a commit that has been confirmed. A failed look does not have it run again. */
     public void requireStillHolds(Paths written) {
-        if (!looksNew(false)) {
-            return;
+        try {
+            require(
+                    written,
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The commit has reached the log. Run ledgerline verify --data. If files are missing, restore the"
+                            + " version before the commit and write the rows again.");
+        } catch (StoreException e) {
+            LOG.warn("The files of a commit to {} could not be looked for: {}", folder.location(), e.detail());
         }
-        require(
-                written,
-                ErrorCode.OUTCOME_UNKNOWN,
-                "The commit may have reached the new folder. Run ledgerline verify --data, restore the version before"
-                        + " the commit if files are missing, and write the rows again.");
     }
 
-    /** A new mount or owner also makes a folder look new, so its files decide. */
     private void require(Paths written, ErrorCode code, String remedy) {
-        AtomicReference<@Nullable String> lacking = new AtomicReference<>();
-        try {
-            written.forEach(path -> {
-                if (lacking.get() == null && folder.size(path) < 0) {
-                    lacking.set(path);
-                }
-            });
-        } catch (LedgerlineException e) {
+        List<String> notes = written.notes().stream().sorted().toList();
+        AtomicLong files = new AtomicLong();
+        written.forEach(path -> files.incrementAndGet());
+        boolean isSampled = files.get() > SAMPLE && firstAbsent(notes::forEach, notes.size(), true) == null;
+        String absent = firstAbsent(written.files(), files.get(), isSampled);
+        if (absent != null) {
             throw new LedgerlineException(
                     code,
-                    "The folder %s may have been replaced during this write. %s %s"
-                            .formatted(folder.location(), e.detail(), remedy),
-                    e);
-        }
-        if (lacking.get() != null) {
-            throw new LedgerlineException(
-                    code,
-                    "The folder %s was replaced during this write, and lacks its file %s. %s"
-                            .formatted(folder.location(), lacking.get(), remedy));
+                    "The folder %s lacks the file %s of this write. The folder was replaced, or vacuum took the file. %s"
+                            .formatted(folder.location(), absent, remedy));
         }
     }
 
-    private boolean looksNew(boolean ifUnknown) {
-        try {
-            return first != null && !first.equals(look());
-        } catch (LedgerlineException e) {
-            LOG.warn("The folder {} could not be looked at again: {}", folder.location(), e.detail());
-            return ifUnknown;
-        }
-    }
-
-    private Copy look() {
-        return new Copy(folder.folderIdentity(), arrivalOfLog());
-    }
-
-    /** A writer need not be allowed into the log's folder. */
-    private OptionalLong arrivalOfLog() {
-        try {
-            return folder.under(Storage.FOLDER).arrivedMillis(Log.nameOf(0));
-        } catch (LedgerlineException e) {
-            return OptionalLong.empty();
-        }
+    /** A sample has the first name, the last, and others at even steps. */
+    private @Nullable String firstAbsent(Consumer<Consumer<String>> names, long count, boolean isSampled) {
+        long step = isSampled ? Math.max(1, count / SAMPLE) : 1;
+        AtomicReference<@Nullable String> absent = new AtomicReference<>();
+        AtomicLong seen = new AtomicLong();
+        List<String> batch = new ArrayList<>();
+        names.accept(name -> {
+            long index = seen.getAndIncrement();
+            if (absent.get() == null && (index % step == 0 || index == count - 1)) {
+                batch.add(name);
+            }
+            if (batch.size() == BATCH || index == count - 1) {
+                THREADS.forEach(batch.size(), i -> {
+                    if (folder.size(batch.get(i)) < 0) {
+                        absent.compareAndSet(null, batch.get(i));
+                    }
+                });
+                batch.clear();
+            }
+        });
+        return absent.get();
     }
 }

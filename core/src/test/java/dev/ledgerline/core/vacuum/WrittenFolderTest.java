@@ -1,71 +1,67 @@
 package dev.ledgerline.core.vacuum;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.core.store.MemoryStore;
-import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.StoreException;
-import java.lang.reflect.Proxy;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.store.FaultyStore;
+import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WrittenFolderTest {
-    private final MemoryStore objects = new MemoryStore();
-    private String failingCall = "";
-    private final Store store = (Store)
-            Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, (self, call, args) -> {
-                if (call.getName().equals(failingCall)) {
-                    throw new StoreException("Input/output error");
-                }
-                return call.invoke(objects, args);
-            });
+    private final FaultyStore store = new FaultyStore();
+    private final WrittenFolder folder = new WrittenFolder(store);
 
-    private List<String> stored() {
-        objects.create("file", ByteBuffer.allocate(1));
-        return List.of("file");
+    @Test
+    void aFileThatIsGoneStopsTheCommitAndItsConfirmation() {
+        WrittenFolder.Paths written = written(50, 1);
+        folder.requireHolds(written);
+
+        store.delete(List.of("file-17"));
+
+        assertThatThrownBy(() -> folder.requireHolds(written))
+                .isInstanceOfSatisfying(
+                        LedgerlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CONFLICT))
+                .hasMessageContaining("file-17");
+        assertThatThrownBy(() -> folder.requireStillHolds(written))
+                .isInstanceOfSatisfying(
+                        LedgerlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
     }
 
     @Test
-    void committedFilesMayGoAtOnce() {
-        WrittenFolder folder = new WrittenFolder(objects);
-        List<String> paths = stored();
+    void aLargeWriteLooksAtASampleUntilANoteIsGone() {
+        WrittenFolder.Paths written = written(5000, 500);
+        List<StoreStep> steps = store.recordSteps();
+        folder.requireHolds(written);
+        assertThat(steps.stream().filter(Kind.READ.of(""))).hasSizeLessThan(150);
 
-        objects.delete(paths);
+        store.delete(List.of("note-0", "file-4001"));
 
-        assertThatCode(() -> folder.requireStillHolds(paths::forEach)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> folder.requireHolds(written)).hasMessageContaining("file-4001");
     }
 
     @Test
-    void aFailedLookDeniesNoConfirmedCommit() {
-        WrittenFolder folder = new WrittenFolder(store);
-        List<String> paths = stored();
+    void aFailedLookStopsAnAttemptButDeniesNoConfirmedCommit() {
+        WrittenFolder.Paths written = written(1, 1);
+        store.failAlways(Kind.READ.of("file"));
 
-        failingCall = "folderIdentity";
-
-        assertThatCode(() -> folder.requireStillHolds(paths::forEach)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> folder.requireHolds(written)).hasMessageContaining("was not sent");
+        assertThatCode(() -> folder.requireStillHolds(written)).doesNotThrowAnyException();
     }
 
-    @Test
-    void beforeTheCommitAFailedLookLetsTheFilesDecide() {
-        WrittenFolder folder = new WrittenFolder(store);
-        List<String> paths = stored();
-        failingCall = "folderIdentity";
-        folder.requireHolds(paths::forEach);
-
-        objects.delete(paths);
-
-        assertThatThrownBy(() -> folder.requireHolds(paths::forEach)).hasMessageContaining("lacks its file");
+    private WrittenFolder.Paths written(int files, int notes) {
+        return new WrittenFolder.Paths(stored("file-", files)::forEach, stored("note-", notes));
     }
 
-    @Test
-    void aWriterNeedNotEnterTheFolderOfTheLog() {
-        failingCall = "under";
-        List<String> paths = stored();
-
-        WrittenFolder folder = new WrittenFolder(store);
-
-        assertThatCode(() -> folder.requireHolds(paths::forEach)).doesNotThrowAnyException();
+    private List<String> stored(String prefix, int count) {
+        List<String> names = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+        names.forEach(name -> store.create(name, ByteBuffer.allocate(1)));
+        return names;
     }
 }

@@ -9,7 +9,6 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.core.vacuum.WrittenFolder;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Data files between being stored and being committed. Until their fate is known, a note lets vacuum find them. */
 public final class NewFiles {
@@ -35,17 +34,17 @@ public final class NewFiles {
 
     /** Actions that add these files, and are sent only while the table's folder has them. */
     public Actions guard(Actions actions) {
-        return actions.checkedBy(() -> writtenFolder.requireHolds(this::forEachPath));
+        return actions.checkedBy(() -> writtenFolder.requireHolds(paths()));
     }
 
     /** To be called once the files are committed. */
     public void keep() {
-        writtenFolder.requireStillHolds(this::forEachPath);
+        writtenFolder.requireStillHolds(paths());
         notes.withdraw(noteNames);
     }
 
-    private void forEachPath(Consumer<String> action) {
-        entries.forEach(file -> action.accept(file.path()));
+    private WrittenFolder.Paths paths() {
+        return new WrittenFolder.Paths(action -> entries.forEach(file -> action.accept(file.path())), noteNames);
     }
 
     /** Deletes the files, which no version lists. */
