@@ -3,6 +3,7 @@ package dev.ledgerline.core.catalog;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.CorruptException;
@@ -34,7 +35,7 @@ public final class Catalog {
     private final Cores cores;
 
     /** @param unexamined folders that could not be read at the time, and may still hold a table of format 1 or 2 */
-    public record Mark(List<String> unexamined) {}
+    public record Mark(@Tag("u") List<String> unexamined) {}
 
     public Catalog(Store root, Resources resources) {
         this.root = root;

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.catalog;
 
+import dev.ledgerline.core.envelope.Tag;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param formerLocations where the name's latest earlier tables lay, newest first
  */
 public record CatalogRecord(
-        String name,
-        long number,
-        @Nullable Placement placement,
-        @Nullable String tableId,
-        String key,
-        List<String> formerLocations) {
+        @Tag("a") String name,
+        @Tag("n") long number,
+        @Tag("p") @Nullable Placement placement,
+        @Tag("i") @Nullable String tableId,
+        @Tag("k") String key,
+        @Tag("f") List<String> formerLocations) {
     private static final int KEPT_LOCATIONS = 4;
 
     /** The record that gives {@code name} to a table after {@code last}, which is null at the name's first use. */

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.catalog;
 
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import java.util.HexFormat;
@@ -11,7 +12,7 @@ import java.util.HexFormat;
  * @param incarnation the folder of its log under {@link #METADATA}. Empty for a log that began in format 1 or 2, which
  *     lies in that folder itself
  */
-public record Placement(String location, String incarnation) {
+public record Placement(@Tag("l") String location, @Tag("i") String incarnation) {
     /** In a table's folder, what is not data. */
     public static final String METADATA = "_ledgerline";
 

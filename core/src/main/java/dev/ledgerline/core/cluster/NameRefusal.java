@@ -3,7 +3,6 @@ package dev.ledgerline.core.cluster;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.state.Identity;
 import dev.ledgerline.core.state.TableState;
 import java.util.function.Function;
@@ -53,6 +52,6 @@ public final class NameRefusal {
     }
 
     Entry entry(TableState draft, long timeMillis) {
-        return new Entry.EpochSkipped(new Receipt(key, Receipt.NAME_REFUSED, draft.version(), timeMillis));
+        return new Entry.NameRefused(key, timeMillis);
     }
 }

@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
@@ -223,6 +224,14 @@ public sealed interface Request {
         @Override
         public Answer answer(Leader leader) {
             leader.claims().claim(consumed, dead);
+            return Answer.of(NOTHING);
+        }
+    }
+
+    record AddTombstone(List<RunId> replaced, Claim tombstone) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            leader.claims().addTombstone(replaced, tombstone);
             return Answer.of(NOTHING);
         }
     }

@@ -29,17 +29,18 @@ public final class Claims {
 
     /**
      * Exchanges expired removal records for a claim on the dead paths among them, or spent claims for one that holds
-     * their paths and more. A tombstone takes the place of those of {@code consumed} that are left, and is never refused.
+     * their paths and more.
      *
      * @throws LedgerlineException {@code conflict} if one of the paths has been added or removed again, or the records
      *     have changed
      */
     public void claim(List<RunId> consumed, @Nullable RunRef dead) {
-        table.sequencer()
-                .submit(
-                        dead != null && Claim.of(dead).isTombstone()
-                                ? draft -> withTombstone(draft, consumed, Claim.of(dead))
-                                : new NewClaim(consumed, dead));
+        table.sequencer().submit(new NewClaim(consumed, dead));
+    }
+
+    /** Puts a tombstone in the place of those of {@code replaced} that are left. */
+    public void addTombstone(List<RunId> replaced, Claim tombstone) {
+        table.sequencer().submit(draft -> withTombstone(draft, replaced, tombstone));
     }
 
     /** The time by which a claim's records must have expired. */
@@ -63,7 +64,7 @@ public final class Claims {
     public boolean share(RunId id) {
         AtomicBoolean shared = new AtomicBoolean();
         change(id, claim -> {
-            shared.set(claim.status() != Claim.Status.SPENT);
+            shared.set(claim.isUnfinished());
             return shared.get() ? new Claim(claim.ref(), Claim.Status.SHARED) : claim;
         });
         return shared.get();
@@ -136,7 +137,7 @@ public final class Claims {
                         "The table changed under the vacuum. Run it again.", draft.version());
             }
             if (dead != null) {
-                claims.add(Claim.of(dead));
+                claims.add(new Claim(dead, Claim.Status.OWNED));
             }
             return List.of(new Entry.Claimed(DatedRun.ids(records), claims, oldestVersion));
         }

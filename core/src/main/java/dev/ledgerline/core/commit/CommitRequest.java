@@ -112,11 +112,6 @@ public record CommitRequest(
         return result;
     }
 
-    /** What is remembered of this request if it is skipped at {@code version}. */
-    Receipt skippedAt(long version, long timeMillis) {
-        return new Receipt(key, ~change.digest(), version, timeMillis);
-    }
-
     /** Whether a coordinator made its runs for this request, so that no other commit can have them. */
     boolean isFromLines() {
         return columns != null;

@@ -245,9 +245,9 @@ public final class Committer {
             Entry.Epoch epoch = epoch();
             if (epoch != null
                     && draft.epochs().containsKey(epoch.app())
-                    && draft.epochs().get(epoch.app()) >= epoch.number()) {
+                    && draft.epochs().get(epoch.app()).number() >= epoch.number()) {
                 result = new CommitResult(draft.version(), true);
-                return List.of(new Entry.EpochSkipped(request.skippedAt(draft.version(), timeMillis)));
+                return List.of(new Entry.EpochSkipped(request.key(), change.digest(), timeMillis));
             }
             requireAdmissible(draft);
             result = CommitResult.at(draft.version() + 1);
@@ -359,7 +359,7 @@ public final class Committer {
         private Entry.@Nullable Epoch epoch() {
             return options.app() == null || options.epoch() == null
                     ? null
-                    : new Entry.Epoch(options.app(), options.epoch());
+                    : new Entry.Epoch(options.app(), options.epoch(), null);
         }
 
         /** Its runs may be gone, so there is no point in reading them. */

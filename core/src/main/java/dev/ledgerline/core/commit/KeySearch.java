@@ -1,10 +1,10 @@
 package dev.ledgerline.core.commit;
 
 import dev.ledgerline.core.log.DatedRun;
+import dev.ledgerline.core.log.KeyRows;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.Receipts;
-import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
@@ -68,10 +68,9 @@ public final class KeySearch {
             if (!asked.contains(keys.id())) {
                 Run run = storage.runs().open(keys.ref());
                 run.find(batch, (index, row) -> {
-                    EntryCursor entry = run.entries();
-                    entry.seek(row);
-                    if (saved == null || entry.size() > saved.version()) {
-                        saved = new Receipt(key, entry.modificationTime(), entry.size(), keys.newestMillis());
+                    Receipt found = KeyRows.read(keys, run, row);
+                    if (saved == null || found.version() > saved.version()) {
+                        saved = found;
                     }
                 });
                 asked.add(keys.id());

@@ -5,13 +5,14 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,17 +24,14 @@ import org.jspecify.annotations.Nullable;
  * request with other conditions.
  */
 final class LastingRefusal {
-    /** Those that rest on the table's state. */
-    private static final Set<ErrorCode> MAY_PASS =
-            Set.of(ErrorCode.CONFLICT, ErrorCode.VERSION_EXPIRED, ErrorCode.TOO_LARGE);
+    /** Reasons quote paths, and a stream holds values of 4,096 bytes at most. */
+    private static final int MAX_REASON_CHARS = 1300;
 
     private final String key;
     /** Null without a client's key, since nobody can then repeat the request. */
     private final @Nullable KeySearch search;
 
     private volatile @Nullable LedgerlineException decided;
-
-    private volatile String reason = "Nothing was written.";
 
     LastingRefusal(Storage storage, CommitRequest request) {
         boolean keyed = request.options().idempotencyKey() != null;
@@ -66,16 +64,6 @@ final class LastingRefusal {
         return search == null ? null : search.findIn(state.layout());
     }
 
-    boolean isExpiryIn(TableState state) {
-        Receipt earlier = findIn(state);
-        return earlier != null && earlier.digest() == ErrorCode.VERSION_EXPIRED.status();
-    }
-
-    /** The receipt keeps only the code, so a repeat is told why the request would be refused now. */
-    void explainBy(LedgerlineException present) {
-        reason = present.detail();
-    }
-
     /** The entries of {@code decision}, or the one that records its refusal. */
     List<Entry> decide(TableState draft, long timeMillis, Supplier<List<Entry>> decision) {
         Receipt earlier = findIn(draft);
@@ -85,11 +73,12 @@ final class LastingRefusal {
         try {
             return decision.get();
         } catch (LedgerlineException e) {
-            if (search == null || !MAY_PASS.contains(e.code())) {
+            Outcome.Cause cause = Outcome.Cause.withStatus(e.code().status());
+            if (search == null || cause == null) {
                 throw e;
             }
             decided = e;
-            return List.of(new Entry.EpochSkipped(new Receipt(key, e.code().status(), draft.version(), timeMillis)));
+            return List.of(new Entry.Refused(key, cause, storable(e.detail()), timeMillis));
         }
     }
 
@@ -109,16 +98,20 @@ final class LastingRefusal {
         }
     }
 
-    private LedgerlineException repeated(Receipt earlier, TableState draft) {
-        ErrorCode code = MAY_PASS.stream()
-                .filter(known -> known.status() == earlier.digest())
-                .findFirst()
-                .orElseThrow();
+    /** Cut short, and without half characters. */
+    private static String storable(String reason) {
+        String cut = reason.length() <= MAX_REASON_CHARS ? reason : reason.substring(0, MAX_REASON_CHARS) + "...";
+        return new String(cut.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+    }
+
+    private static LedgerlineException repeated(Receipt earlier, TableState draft) {
+        Outcome.Refused refusal = earlier.refusal();
+        ErrorCode code = refusal.cause().code();
         return new LedgerlineException(
                 code,
-                "A request like this one was refused at version " + earlier.version()
-                        + ", and their Idempotency-Key keeps that"
-                        + " outcome. " + reason + " To try it anew, give it another key.",
+                Objects.requireNonNullElse(refusal.reason(), "Nothing was written.")
+                        + " A request like this one was refused at version " + earlier.version()
+                        + ", and their Idempotency-Key keeps that outcome. To try it anew, give it another key.",
                 null,
                 code == ErrorCode.CONFLICT ? draft.version() : null);
     }

@@ -43,7 +43,7 @@ final class Restore implements Proposal {
     /** Held back until the key has been looked for in the newest state, since this may be a repeat. */
     private @Nullable LedgerlineException expired;
 
-    private Map<String, Long> epochs = Map.of();
+    private Map<String, Entry.Epoch> epochs = Map.of();
     private List<Rows> killed = List.of();
     private Duration lastStep = Duration.ZERO;
     private int openSteps;
@@ -79,7 +79,6 @@ final class Restore implements Proposal {
     @Override
     public void prepare(TableState recent) {
         if (isDecided(recent)) {
-            explainRefusal(recent);
             return;
         }
         absence.noteIn(recent);
@@ -132,22 +131,6 @@ final class Restore implements Proposal {
                         ErrorCode.VERSION_EXPIRED,
                         "Version " + restored + " cannot be restored: its file " + lost + " is no longer in the"
                                 + " table's folder. Nothing was written. Restore another version, or put the file back.");
-    }
-
-    /** The first answer may have been lost, as it is after a takeover, and only that one named the cause. */
-    private void explainRefusal(TableState recent) {
-        if (expired != null || undo != null || !request.isFor(recent) || !refusal.isExpiryIn(recent)) {
-            return;
-        }
-        if (!hasExpired(recent)) {
-            try (Undo actions = new Undo(table, table.at(recent, restored))) {
-                actions.advance(recent);
-                expired = lossAmong(actions, recent);
-            }
-        }
-        if (expired != null) {
-            refusal.explainBy(expired);
-        }
     }
 
     /** Whether the answer needs no actions: it is a repeat, or a refusal. */

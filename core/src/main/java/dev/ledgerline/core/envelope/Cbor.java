@@ -6,14 +6,13 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
-import com.fasterxml.jackson.databind.introspect.Annotated;
-import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
-import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
@@ -29,12 +28,11 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Records as CBOR maps. Values with an encoding of their own become byte strings. */
+/** Records as CBOR maps, in which unknown keys are skipped. Values with an encoding of their own become byte strings. */
 final class Cbor {
     /** Users' names are keys of maps. In a shared table of names they would collide, and fail the parser. */
     private static final CBORFactory FACTORY = CBORFactory.builder()
@@ -45,7 +43,8 @@ final class Cbor {
             .visibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE)
             .defaultPropertyInclusion(
                     JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
-            .annotationIntrospector(new SealedTypes())
+            .annotationIntrospector(new WireNames())
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .addModule(byteStrings())
             .build();
 
@@ -77,6 +76,23 @@ final class Cbor {
     /** For a body that is too large to hold. What makes one so is many definitions, and they share their columns. */
     static <T> T readLarge(InputStream body, Class<T> type) throws IOException {
         return MAPPER.readValue(body, type);
+    }
+
+    /** The numbers under a map's first keys, or null unless it begins with those. The bytes may end after them. */
+    static long @Nullable [] leadingNumbers(byte[] bytes, int offset, String... keys) {
+        long[] numbers = new long[keys.length];
+        try (JsonParser in = FACTORY.createParser(bytes, offset, bytes.length - offset)) {
+            in.nextToken();
+            for (int i = 0; i < keys.length; i++) {
+                if (!keys[i].equals(in.nextFieldName()) || in.nextToken() != JsonToken.VALUE_NUMBER_INT) {
+                    return null;
+                }
+                numbers[i] = in.getLongValue();
+            }
+            return numbers;
+        } catch (IOException malformed) {
+            return null;
+        }
     }
 
     private static SimpleModule byteStrings() {
@@ -129,21 +145,6 @@ final class Cbor {
                 return decoder.decode(in.getBinaryValue());
             }
         });
-    }
-
-    /** Knows the records that a sealed interface permits, so that nobody has to list them again. */
-    private static final class SealedTypes extends JacksonAnnotationIntrospector {
-        private static final long serialVersionUID = 1;
-
-        @Override
-        public List<NamedType> findSubtypes(Annotated annotated) {
-            Class<?> type = annotated.getRawType();
-            return type.isSealed()
-                    ? Stream.of(type.getPermittedSubclasses())
-                            .map(NamedType::new)
-                            .toList()
-                    : List.of();
-        }
     }
 
     private interface Encoder<T> {

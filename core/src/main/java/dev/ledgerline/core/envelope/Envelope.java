@@ -3,6 +3,7 @@ package dev.ledgerline.core.envelope;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +38,9 @@ public enum Envelope {
     /** Not stored: a request or reply between coordinators. */
     MESSAGE('M');
 
-    public static final byte FORMAT_VERSION = 2;
+    public static final byte FORMAT_VERSION = 3;
 
     private static final int MAGIC = 0x4C444752;
-
-    /** Version 2 only adds components, so one decoder reads both. */
-    private static final byte OLDEST_FORMAT_VERSION = 1;
 
     private static final int HEADER_BYTES = 6;
 
@@ -51,6 +50,13 @@ public enum Envelope {
     private static final int ORIGIN_BYTES = 17;
 
     private final byte tag;
+
+    /** Loaded only where a table has such objects. */
+    private static final class Old {
+        static final OldFormats FORMATS = ServiceLoader.load(OldFormats.class, Envelope.class.getClassLoader())
+                .findFirst()
+                .orElseThrow();
+    }
 
     Envelope(char tag) {
         this.tag = (byte) tag;
@@ -78,7 +84,7 @@ public enum Envelope {
         return seal(value, null);
     }
 
-    /** The same with the origin of its log, if known. That follows the body, where earlier releases do not look. */
+    /** The same with the origin of its log, if known. That follows the body. */
     public byte[] seal(Object value, @Nullable Long origin) {
         byte[] body = encode(value);
         long size = HEADER_BYTES + (long) body.length + (origin == null ? 0 : ORIGIN_BYTES) + Integer.BYTES;
@@ -145,10 +151,19 @@ public enum Envelope {
         if (kindOf(bytes) != this || checksumIn(bytes) != checksum(bytes)) {
             throw new CorruptException(objectName, "its checksum does not match");
         }
-        return decode(
-                objectName,
-                bytes[5],
-                () -> Cbor.read(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES - Integer.BYTES, type));
+        return decode(objectName, bytes[5], type, new OldFormats.Body() {
+            @Override
+            public <B> B read(Class<B> as) throws IOException {
+                return Cbor.read(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES - Integer.BYTES, as);
+            }
+        });
+    }
+
+    /** The numbers under the first tags of an object of which only the start is at hand. Null if it begins otherwise. */
+    public long @Nullable [] leadingNumbers(byte[] start, String... tags) {
+        return kindOf(start) == this && start[5] == FORMAT_VERSION
+                ? Cbor.leadingNumbers(start, HEADER_BYTES, tags)
+                : null;
     }
 
     /**
@@ -175,28 +190,34 @@ public enum Envelope {
             store.distrust(objectName);
             throw new CorruptException(objectName, "its checksum does not match");
         }
-        return decode(
-                objectName,
-                header[5],
-                () -> Cbor.readLarge(new StoredBytes(store, objectName, HEADER_BYTES, end), type));
+        return decode(objectName, header[5], type, new OldFormats.Body() {
+            @Override
+            public <B> B read(Class<B> as) throws IOException {
+                return Cbor.readLarge(new StoredBytes(store, objectName, HEADER_BYTES, end), as);
+            }
+        });
     }
 
-    private interface Body<T> {
-        T read() throws IOException;
+    /** Not a {@link CorruptException}: falling back past an intact object would undo a newer release's work. */
+    public static LedgerlineException needsUpgrade(String cause) {
+        return new LedgerlineException(ErrorCode.INTERNAL, cause + ". Upgrade Ledgerline.");
     }
 
-    private static <T> T decode(String objectName, byte version, Body<T> body) {
-        if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
-            // Not a CorruptException: falling back past an intact object would undo a newer release's work.
-            throw new LedgerlineException(
-                    ErrorCode.INTERNAL,
-                    objectName + " has format version " + version + ", but this release reads only up to version "
-                            + FORMAT_VERSION + ". Upgrade Ledgerline.");
+    private <T> T decode(String objectName, byte version, Class<T> type, OldFormats.Body body) {
+        if (version < 1 || version > FORMAT_VERSION) {
+            throw needsUpgrade(objectName + " has format version " + version
+                    + ", but this release reads only up to version " + FORMAT_VERSION);
+        }
+        if (this == MESSAGE && version < FORMAT_VERSION) {
+            throw new CorruptException(objectName, "it comes from an earlier release");
         }
         try {
-            return Objects.requireNonNull(body.read(), "it is null");
+            T value = version == FORMAT_VERSION ? body.read(type) : Old.FORMATS.read(body, type);
+            return Objects.requireNonNull(value, "it is null");
+        } catch (InvalidTypeIdException e) {
+            throw needsUpgrade(objectName + " holds a kind of record that this release does not know");
         } catch (IOException | RuntimeException e) {
-            // Nor is a run of a newer format that it names any damage, or a store that fails meanwhile.
+            // A newer run or feature that it names is no damage, and nor is a store that fails meanwhile.
             for (Throwable cause = e; cause != null; cause = cause.getCause()) {
                 if (cause instanceof LedgerlineException other
                         && (other.code() == ErrorCode.INTERNAL || other instanceof StoreException)) {

@@ -1,49 +1,55 @@
 package dev.ledgerline.core.log;
 
-import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunRef;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Paths whose files a vacuum may be deleting, and which therefore cannot be added. Or a <i>tombstone</i>: some paths whose
- * files were deleted, each of which can be added once it has a file again.
+ * Paths that vacuum keeps out of the table.
  *
- * <p>A tombstone is a spent claim whose id holds a mark and the week of its making. So release 0.2 reads it, and refuses its paths.
+ * @param madeMillis when a tombstone was made, and null for all others
  */
-public record Claim(RunRef ref, Status status) {
+public record Claim(
+        @Tag("r") RunRef ref,
+        @Tag("s") Status status,
+        @Tag("t") @Nullable Long madeMillis) {
     private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
-    private static final int WEEK_BITS = 16;
-    private static final long TOMBSTONE_MARK = 0xdead_f11e_0000L;
 
     public enum Status {
-        /** One vacuum is at work, and drops the claim when it is done. */
+        /** One vacuum may be deleting the files, and drops the claim when it is done. */
+        @Tag("owned")
         OWNED,
         /** It can never be dropped, since a paused vacuum, a held-up delete or a paused writer may yet act on it. */
+        @Tag("shared")
         SHARED,
-        /** A shared claim whose files are gone, or a tombstone. */
-        SPENT
+        /** A shared claim whose files are gone. */
+        @Tag("spent")
+        SPENT,
+        /** The files were deleted, and each path can be added once it has a file again. */
+        @Tag("tombstone")
+        TOMBSTONE
     }
 
-    /** How {@code paths} enter the log. */
-    public static Claim of(RunRef paths) {
-        return new Claim(paths, isTombstone(paths.id()) ? Status.SPENT : Status.OWNED);
+    public Claim(RunRef ref, Status status) {
+        this(ref, status, null);
     }
 
-    /** Makes {@code fresh} the id of a tombstone for the week of {@code nowMillis}. */
-    public static RunId tombstoneId(RunId fresh, long nowMillis) {
-        return new RunId(fresh.bornSlot(), TOMBSTONE_MARK << WEEK_BITS | (char) (nowMillis / WEEK_MILLIS), fresh.low());
-    }
-
-    private static boolean isTombstone(RunId id) {
-        return id.high() >>> WEEK_BITS == TOMBSTONE_MARK;
+    public static Claim tombstone(RunRef paths, long nowMillis) {
+        return new Claim(paths, Status.TOMBSTONE, nowMillis);
     }
 
     public boolean isTombstone() {
-        return isTombstone(ref.id());
+        return status == Status.TOMBSTONE;
     }
 
-    /** For a tombstone: whether the week after its own has ended. */
+    /** Whether a vacuum may have files left to delete. */
+    public boolean isUnfinished() {
+        return status == Status.OWNED || status == Status.SHARED;
+    }
+
+    /** Whether it is a tombstone, and the week after its own has ended. */
     public boolean isOld(long nowMillis) {
-        return nowMillis / WEEK_MILLIS - (char) ref.id().high() > 1;
+        return madeMillis != null && nowMillis / WEEK_MILLIS - madeMillis / WEEK_MILLIS > 1;
     }
 }

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.envelope.Tag;
+
 /**
  * What a table has given up, for good.
  *
@@ -8,6 +10,10 @@ package dev.ledgerline.core.log;
  * @param floorVersion the version of that root
  * @param thinnedVersion nine in ten roots before this version may be gone; only release 0.1 raised it
  */
-public record Cleanup(long horizonSlot, long floorSlot, long floorVersion, long thinnedVersion) {
+public record Cleanup(
+        @Tag("h") long horizonSlot,
+        @Tag("s") long floorSlot,
+        @Tag("v") long floorVersion,
+        @Tag("t") long thinnedVersion) {
     public static final Cleanup NONE = new Cleanup(0, 0, 0, 0);
 }

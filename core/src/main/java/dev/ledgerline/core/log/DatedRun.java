@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import java.time.Duration;
@@ -9,15 +10,22 @@ import java.util.List;
  * A run of records that expire together, when the newest of them does.
  *
  * @param count how many records went into it; more than its rows if a path was removed twice
+ * @param newestSlot for keys: none of them was used in a later slot. Otherwise 0
  */
-public record DatedRun(RunRef ref, long count, long newestMillis, long newestVersion) {
+public record DatedRun(
+        @Tag("r") RunRef ref,
+        @Tag("n") long count,
+        @Tag("t") long newestMillis,
+        @Tag("v") long newestVersion,
+        @Tag("s") long newestSlot) {
     /** The run {@code merged}, which holds the records of {@code inputs}. */
     public static DatedRun of(RunRef merged, List<DatedRun> inputs) {
         return new DatedRun(
                 merged,
                 inputs.stream().mapToLong(DatedRun::count).sum(),
                 inputs.stream().mapToLong(DatedRun::newestMillis).max().orElseThrow(),
-                inputs.stream().mapToLong(DatedRun::newestVersion).max().orElseThrow());
+                inputs.stream().mapToLong(DatedRun::newestVersion).max().orElseThrow(),
+                inputs.stream().mapToLong(DatedRun::newestSlot).max().orElseThrow());
     }
 
     public static List<RunRef> refs(List<DatedRun> runs) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Rows;
@@ -24,7 +25,14 @@ public sealed interface Entry {
      * @param wide whether this term or an earlier one may have several slots in flight, so that a takeover fences as many
      * @param format the newest format that its process reads, or 0 if that is format 1
      */
-    record Fence(long term, String address, boolean marked, boolean wide, int format) implements Entry {
+    @Tag("fence")
+    record Fence(
+            @Tag("m") long term,
+            @Tag("a") String address,
+            @Tag("k") boolean marked,
+            @Tag("w") boolean wide,
+            @Tag("f") int format)
+            implements Entry {
         /** A fence of this process. */
         public Fence(long term, String address, boolean marked, boolean wide) {
             this(term, address, marked, wide, Envelope.FORMAT_VERSION);
@@ -41,6 +49,7 @@ public sealed interface Entry {
     }
 
     /** The sequencer stopped, and the next one need not wait for it. */
+    @Tag("resign")
     record Resigned() implements Entry {}
 
     /**
@@ -48,14 +57,17 @@ public sealed interface Entry {
      *
      * @param key the hash of its idempotency key; absent in format 1
      */
+    @Tag("create")
     record Created(
-            String id,
-            TableDefinition definition,
-            long timeMillis,
-            @Nullable String key) implements Entry {}
+            @Tag("i") String id,
+            @Tag("d") TableDefinition definition,
+            @Tag("t") long timeMillis,
+            @Tag("k") @Nullable String key)
+            implements Entry {}
 
     /** The table's end, with a key like that of {@link Created}. */
-    record Dropped(@Nullable String key) implements Entry {}
+    @Tag("drop")
+    record Dropped(@Tag("k") @Nullable String key) implements Entry {}
 
     /**
      * A version.
@@ -68,19 +80,20 @@ public sealed interface Entry {
      * @param merge the merge that it ends
      * @param restoredEpochs the last epoch of every streaming writer from now on, if a restore changes them
      */
+    @Tag("commit")
     record Commit(
-            long version,
-            long timeMillis,
-            String operation,
-            @Nullable String author,
-            Change change,
-            List<Rows> killed,
-            String key,
-            boolean guarded,
-            @Nullable TableDefinition definition,
-            @Nullable RunId merge,
-            @Nullable Epoch epoch,
-            @Nullable Map<String, Long> restoredEpochs)
+            @Tag("v") long version,
+            @Tag("t") long timeMillis,
+            @Tag("o") String operation,
+            @Tag("a") @Nullable String author,
+            @Tag("c") Change change,
+            @Tag("x") List<Rows> killed,
+            @Tag("k") String key,
+            @Tag("g") boolean guarded,
+            @Tag("d") @Nullable TableDefinition definition,
+            @Tag("m") @Nullable RunId merge,
+            @Tag("e") @Nullable Epoch epoch,
+            @Tag("r") @Nullable Map<String, Epoch> restoredEpochs)
             implements Entry {
         public CommitInfo info() {
             return new CommitInfo(
@@ -94,33 +107,68 @@ public sealed interface Entry {
         }
     }
 
-    /** How far a streaming writer has got. */
-    record Epoch(String app, long number) {}
+    /**
+     * How far a streaming writer has got.
+     *
+     * @param fingerprint what the writer says of that epoch's content, if anything
+     */
+    record Epoch(
+            @Tag("a") String app,
+            @Tag("n") long number,
+            @Tag("f") @Nullable String fingerprint) {}
 
     /**
-     * A commit was left out, for its epoch or because it was refused. Its receipt is kept, or a late copy of it could
-     * land once a restore has ended the reason.
+     * A commit was left out, since the table had its epoch. Its key is kept, or a late copy of it could land once a
+     * restore has set the epoch back.
      */
-    record EpochSkipped(Receipt receipt) implements Entry {}
+    @Tag("skip")
+    record EpochSkipped(
+            @Tag("k") String key,
+            @Tag("d") long digest,
+            @Tag("t") long timeMillis) implements Entry {}
+
+    /**
+     * A write was refused for a reason that may pass, and every copy of it gets the same answer.
+     *
+     * @param key a hash of its idempotency key and its conditions
+     */
+    @Tag("refuse")
+    record Refused(
+            @Tag("k") String key,
+            @Tag("c") Outcome.Cause cause,
+            @Tag("r") @Nullable String reason,
+            @Tag("t") long timeMillis)
+            implements Entry {}
+
+    /** The same for a create or a drop, which is remembered beyond the table's end. */
+    @Tag("refuse-name")
+    record NameRefused(@Tag("k") String key, @Tag("t") long timeMillis) implements Entry {}
+
+    /** From here on the table needs these features. It comes in a slot before any use of them. */
+    @Tag("features")
+    record FeaturesRequired(@Tag("f") Features features) implements Entry {}
 
     /**
      * A merge that may still commit.
      *
      * @param timeMillis from which its key is kept; absent in format 1, which kept none
      */
+    @Tag("open")
     record MergeOpened(
-            RunId id,
-            long readVersion,
-            int tasks,
-            boolean forWorkers,
-            @Nullable Long timeMillis) implements Entry {
+            @Tag("i") RunId id,
+            @Tag("v") long readVersion,
+            @Tag("n") int tasks,
+            @Tag("w") boolean forWorkers,
+            @Tag("t") @Nullable Long timeMillis)
+            implements Entry {
         /** The hash of the opening's idempotency key, from which the id was made. */
         public static String keyOf(RunId id) {
             return HexFormat.of().toHexDigits(id.high()) + HexFormat.of().toHexDigits(id.low());
         }
     }
 
-    record MergeAbandoned(RunId id) implements Entry {}
+    @Tag("abandon")
+    record MergeAbandoned(@Tag("i") RunId id) implements Entry {}
 
     /**
      * Runs of adds were replaced by others with the same live files.
@@ -128,17 +176,29 @@ public sealed interface Entry {
      * @param outputs with their dead rows as of this entry
      * @param released the runs and bitmaps that no later version needs
      */
-    record FilesRewritten(List<RunId> inputs, List<LiveRun> outputs, List<RunId> released) implements Entry {}
+    @Tag("files")
+    record FilesRewritten(
+            @Tag("i") List<RunId> inputs,
+            @Tag("o") List<LiveRun> outputs,
+            @Tag("r") List<RunId> released) implements Entry {}
 
     /** Runs of records were merged or dropped. */
-    record RecordsRewritten(RecordKind shelf, List<RunId> inputs, List<DatedRun> outputs) implements Entry {}
+    @Tag("records")
+    record RecordsRewritten(
+            @Tag("s") RecordKind shelf,
+            @Tag("i") List<RunId> inputs,
+            @Tag("o") List<DatedRun> outputs) implements Entry {}
 
     /**
      * The oldest unsaved receipts are now in {@code run}, as many as it counts.
      *
      * @param firstKey with {@code firstVersion}, names the first of them; absent in format 1, where the version does
      */
-    record KeysSaved(long firstVersion, @Nullable String firstKey, DatedRun run) implements Entry {
+    @Tag("keys")
+    record KeysSaved(
+            @Tag("v") long firstVersion,
+            @Tag("k") @Nullable String firstKey,
+            @Tag("r") DatedRun run) implements Entry {
         public boolean fits(List<Receipt> unsaved) {
             return unsaved.size() >= run.count()
                     && unsaved.get(0).version() == firstVersion
@@ -147,13 +207,16 @@ public sealed interface Entry {
     }
 
     /** The root of this version and slot is durable. */
-    record Checkpointed(long version, long slot) implements Entry {}
+    @Tag("root")
+    record Checkpointed(@Tag("v") long version, @Tag("s") long slot) implements Entry {}
 
     /** The sequencer rebuilt the table without the {@code damaged} objects, and everyone takes its layout. */
-    record Repaired(Layout layout, List<RunId> damaged) implements Entry {}
+    @Tag("repair")
+    record Repaired(@Tag("l") Layout layout, @Tag("d") List<RunId> damaged) implements Entry {}
 
     /** Cleanup is about to delete what {@code cleanup} gives up. */
-    record CleanupAnnounced(Cleanup cleanup) implements Entry {}
+    @Tag("cleanup")
+    record CleanupAnnounced(@Tag("c") Cleanup cleanup) implements Entry {}
 
     /**
      * A vacuum began or finished deleting files.
@@ -162,5 +225,9 @@ public sealed interface Entry {
      * @param claims all claims from now on
      * @param oldestVersion the first version that lists none of the claimed files
      */
-    record Claimed(List<RunId> consumed, List<Claim> claims, long oldestVersion) implements Entry {}
+    @Tag("claim")
+    record Claimed(
+            @Tag("x") List<RunId> consumed,
+            @Tag("c") List<Claim> claims,
+            @Tag("v") long oldestVersion) implements Entry {}
 }

@@ -4,8 +4,10 @@ import java.util.Map;
 
 /** About how much heap the epochs of streaming writers take, which is about ten times their stored size. */
 public final class EpochsSize {
-    /** An entry of a map, its key's string and its number. */
-    private static final int NODE_BYTES = 112;
+    /** An entry of a map, the epoch, and the strings of its key and its app. */
+    private static final int NODE_BYTES = 160;
+
+    private static final int FINGERPRINT_BYTES = 112;
 
     private EpochsSize() {}
 
@@ -20,10 +22,10 @@ public final class EpochsSize {
         return bytes;
     }
 
-    public static long of(Map<String, Long> epochs) {
+    public static long of(Map<String, Entry.Epoch> epochs) {
         long bytes = 0;
-        for (String app : epochs.keySet()) {
-            bytes += NODE_BYTES + 2L * app.length();
+        for (Entry.Epoch epoch : epochs.values()) {
+            bytes += NODE_BYTES + 4L * epoch.app().length() + (epoch.fingerprint() == null ? 0 : FINGERPRINT_BYTES);
         }
         return bytes;
     }

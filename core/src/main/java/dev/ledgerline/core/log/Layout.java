@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.LiveRun;
@@ -13,14 +14,24 @@ import java.util.stream.Stream;
  * Where a version's files and records lie. Checkpoints and compaction change the layout but never its meaning.
  *
  * @param receipts of the writes whose keys are not yet in {@code keys}, oldest first
+ * @param forgottenSlot every key that was used in a later slot is still here
  */
 public record Layout(
-        Snapshot files, List<DatedRun> removals, List<DatedRun> keys, List<Claim> claims, List<Receipt> receipts) {
+        @Tag("f") Snapshot files,
+        @Tag("r") List<DatedRun> removals,
+        @Tag("k") List<DatedRun> keys,
+        @Tag("c") List<Claim> claims,
+        @Tag("e") List<Receipt> receipts,
+        @Tag("x") long forgottenSlot) {
     private static final long RECEIPT_BYTES = 128;
     /** About what an inline run costs beyond its bytes, once it has been read. */
     private static final long OPENED_RUN_BYTES = 4096;
 
-    public static final Layout EMPTY = new Layout(Snapshot.EMPTY, List.of(), List.of(), List.of(), List.of());
+    public static final Layout EMPTY = new Layout(Snapshot.EMPTY, List.of(), List.of(), List.of(), List.of(), 0);
+
+    public Layout {
+        receipts = Receipts.of(receipts);
+    }
 
     public List<DatedRun> shelf(RecordKind shelf) {
         return switch (shelf) {
@@ -31,21 +42,32 @@ public record Layout(
 
     public Layout withShelf(RecordKind shelf, List<DatedRun> runs) {
         return switch (shelf) {
-            case REMOVALS -> new Layout(files, runs, keys, claims, receipts);
-            case KEYS -> new Layout(files, removals, runs, claims, receipts);
+            case REMOVALS -> new Layout(files, runs, keys, claims, receipts, forgottenSlot);
+            case KEYS -> new Layout(files, removals, runs, claims, receipts, forgottenSlot);
         };
     }
 
     public Layout withFiles(Snapshot snapshot) {
-        return new Layout(snapshot, removals, keys, claims, receipts);
+        return new Layout(snapshot, removals, keys, claims, receipts, forgottenSlot);
     }
 
     public Layout withClaims(List<Claim> next) {
-        return new Layout(files, removals, keys, next, receipts);
+        return new Layout(files, removals, keys, next, receipts, forgottenSlot);
     }
 
     public Layout withReceipts(List<Receipt> unsaved) {
-        return new Layout(files, removals, keys, claims, unsaved);
+        return new Layout(files, removals, keys, claims, unsaved, forgottenSlot);
+    }
+
+    /** Without those runs of keys. */
+    public Layout forgetting(List<RunId> runs) {
+        long newest = keys.stream()
+                .filter(run -> runs.contains(run.id()))
+                .mapToLong(DatedRun::newestSlot)
+                .reduce(forgottenSlot, Math::max);
+        List<DatedRun> kept =
+                keys.stream().filter(run -> !runs.contains(run.id())).toList();
+        return new Layout(files, removals, kept, claims, receipts, newest);
     }
 
     public Stream<RunRef> runs() {
@@ -66,7 +88,7 @@ public record Layout(
 
     /** The memory taken by commits that no checkpoint has folded yet. */
     public long tailBytes() {
-        long bytes = RECEIPT_BYTES * receipts.size();
+        long bytes = RECEIPT_BYTES * receipts.size() + Receipts.of(receipts).textBytes();
         for (LiveRun run : files.runs()) {
             bytes += inlineBytes(run.ref());
         }

@@ -17,8 +17,17 @@ public final class Receipts extends AbstractList<Receipt> implements RandomAcces
 
     private final Receipt[] receipts;
     private final int[] hashes;
+    private final long textBytes;
 
     private Receipts(Receipt[] receipts, int[] hashes) {
+        this(
+                receipts,
+                hashes,
+                Arrays.stream(receipts).mapToLong(Receipt::textBytes).sum());
+    }
+
+    private Receipts(Receipt[] receipts, int[] hashes, long textBytes) {
+        this.textBytes = textBytes;
         this.receipts = receipts;
         this.hashes = hashes;
     }
@@ -39,7 +48,8 @@ public final class Receipts extends AbstractList<Receipt> implements RandomAcces
     }
 
     public Receipts plus(Receipt next) {
-        Receipts longer = new Receipts(Arrays.copyOf(receipts, size() + 1), Arrays.copyOf(hashes, size() + 1));
+        Receipts longer = new Receipts(
+                Arrays.copyOf(receipts, size() + 1), Arrays.copyOf(hashes, size() + 1), textBytes + next.textBytes());
         longer.receipts[size()] = next;
         longer.hashes[size()] = next.key().hashCode();
         return longer;
@@ -47,6 +57,11 @@ public final class Receipts extends AbstractList<Receipt> implements RandomAcces
 
     public Receipts withoutFirst(int count) {
         return new Receipts(Arrays.copyOfRange(receipts, count, size()), Arrays.copyOfRange(hashes, count, size()));
+    }
+
+    /** The heap that the reasons of refusals take. */
+    long textBytes() {
+        return textBytes;
     }
 
     /** The last one with this key. */

@@ -1,9 +1,13 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.envelope.Tag;
+
 /** The kinds of records that are kept in runs of their own, where no plan reads them. */
 public enum RecordKind {
     /** Removed paths, until vacuum has deleted their files. */
+    @Tag("removals")
     REMOVALS,
-    /** Hashes of idempotency keys, with the version as size and the digest of the actions as modification time. */
+    /** Receipts, as {@link KeyRows}. */
+    @Tag("keys")
     KEYS
 }

@@ -1,11 +1,15 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.envelope.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One object of the log.
  *
  * @param term the sequencer that wrote it
+ * @param digest of the log up to {@link #lastConfirmed}; null in formats 1 and 2
  * @param versionBefore the table's version before this slot, by which a reader notices a broken chain
  * @param version the table's version after this slot
  * @param timeMillis the time of that version
@@ -13,13 +17,30 @@ import java.util.List;
  *     not know the versions and the time that it follows, and gives earlier ones
  */
 public record Slot(
-        long number,
-        long term,
-        long versionBefore,
-        long version,
-        long timeMillis,
-        int unconfirmed,
-        List<Entry> entries) {
+        @Tag("m") long term,
+        @Tag("d") @Nullable Long digest,
+        @Tag("n") long number,
+        @Tag("b") long versionBefore,
+        @Tag("v") long version,
+        @Tag("t") long timeMillis,
+        @Tag("u") int unconfirmed,
+        @Tag("e") List<Entry> entries) {
+    /** So many of a stored slot's first bytes hold its stamp. */
+    public static final int STAMP_BYTES = 64;
+
+    /** Tells a slot from any other that has had its number, since a term writes each number once. */
+    public record Stamp(@Tag("m") long term, @Tag("d") long digest) {}
+
+    /** The stamp at the start of a stored slot, whose checksum is not tested. Null if there is none, as before format 3. */
+    public static @Nullable Stamp stampIn(byte[] start) {
+        long[] numbers = Envelope.SLOT.leadingNumbers(start, "m", "d");
+        return numbers == null ? null : new Stamp(numbers[0], numbers[1]);
+    }
+
+    public @Nullable Stamp stamp() {
+        return digest == null ? null : new Stamp(term, digest);
+    }
+
     /** The last slot that was known to be durable when this one was sent. */
     public long lastConfirmed() {
         return number - 1 - unconfirmed;
@@ -42,7 +63,7 @@ public record Slot(
      * is a fence: of nobody, and one that does not know what it follows.
      */
     Slot asStray() {
-        return new Slot(number, term, 0, 0, 0, 1, List.of(Entry.Fence.stray(term)));
+        return new Slot(term, null, number, 0, 0, 0, 1, List.of(Entry.Fence.stray(term)));
     }
 
     public boolean isStray() {

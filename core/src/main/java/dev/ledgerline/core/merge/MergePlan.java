@@ -3,6 +3,7 @@ package dev.ledgerline.core.merge;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.commit.Handles;
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.plan.Splits;
 import java.util.List;
@@ -13,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * What a merge read. Its tasks are ranges of paths at the read version, so they mean the same on every coordinator
  * however the runs have been compacted.
  */
-public record MergePlan(MergeRequest request, long readVersion, long files, List<KeyRange> tasks) {
+public record MergePlan(
+        @Tag("q") MergeRequest request,
+        @Tag("v") long readVersion,
+        @Tag("n") long files,
+        @Tag("t") List<KeyRange> tasks) {
     /** Each task brings up to two runs. */
     public static final int MAX_TASKS = Handles.MAX_RUNS / 2;
 

@@ -2,11 +2,13 @@ package dev.ledgerline.core.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.Run;
 import org.jspecify.annotations.Nullable;
 
 /** The paths from {@code from} up to but not including {@code to}, in UTF-8 order. A null bound is open. */
-public record KeyRange(@Nullable String from, @Nullable String to) {
+public record KeyRange(
+        @Tag("f") @Nullable String from, @Tag("t") @Nullable String to) {
     public static final KeyRange ALL = new KeyRange(null, null);
 
     int firstRow(Run run) {

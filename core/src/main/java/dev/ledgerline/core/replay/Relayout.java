@@ -3,6 +3,7 @@ package dev.ledgerline.core.replay;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.KeyRows;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.RecordKind;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +70,11 @@ public final class Relayout {
     /** Like the other, but leaves out the tail of {@code earlier}, whose fold must be applied first. */
     public static Relayout foldingTailSince(Storage storage, TableState earlier, TableState state, long bornSlot) {
         Set<RunId> before = earlier.layout().runs().map(RunRef::id).collect(Collectors.toSet());
-        Set<Receipt> receiptsBefore = Set.copyOf(earlier.layout().receipts());
+        // A root of format 2 says less of a receipt than its slot does, so only these parts are compared.
+        Function<Receipt, List<Object>> use =
+                receipt -> List.of(receipt.key(), receipt.version(), receipt.timeMillis());
+        Set<List<Object>> receiptsBefore =
+                earlier.layout().receipts().stream().map(use).collect(Collectors.toSet());
         Layout layout = state.layout();
         Layout since = new Layout(
                 new Snapshot(layout.files().inline().stream()
@@ -80,8 +86,9 @@ public final class Relayout {
                 List.of(),
                 List.of(),
                 layout.receipts().stream()
-                        .filter(receipt -> !receiptsBefore.contains(receipt))
-                        .toList());
+                        .filter(receipt -> !receiptsBefore.contains(use.apply(receipt)))
+                        .toList(),
+                0);
         return foldingTail(storage, since, state.definition(), bornSlot);
     }
 
@@ -191,7 +198,7 @@ public final class Relayout {
         // A repair can bring back the receipt of a key that had expired and was then used again.
         Map<String, Receipt> newestByKey = new TreeMap<>();
         receipts.forEach(receipt -> newestByKey.put(receipt.key(), receipt));
-        newestByKey.values().forEach(receipt -> rows.addEntry(receipt.key(), receipt.version(), receipt.digest()));
+        newestByKey.values().forEach(receipt -> KeyRows.add(receipt, rows));
         try (RunWriter writer = storage.runs().writer(bornSlot, 0, MemoryBudget.Use.MAINTENANCE)) {
             writer.append(rows);
             RunRef ref = Objects.requireNonNull(writer.finish());
@@ -199,9 +206,11 @@ public final class Relayout {
             Receipt first = receipts.get(0);
             long newestMillis =
                     receipts.stream().mapToLong(Receipt::timeMillis).max().orElseThrow();
-            long newestVersion = receipts.get(receipts.size() - 1).version();
+            Receipt last = receipts.get(receipts.size() - 1);
             return new Entry.KeysSaved(
-                    first.version(), first.key(), new DatedRun(ref, receipts.size(), newestMillis, newestVersion));
+                    first.version(),
+                    first.key(),
+                    new DatedRun(ref, receipts.size(), newestMillis, last.version(), last.slot()));
         }
     }
 }

@@ -49,7 +49,7 @@ public final class RunMerger {
             Use use,
             Priority priority) {
         return new RunMerger(target.resources(), bornSlot, policy, 0, use, priority)
-                .merge(oldestFirst, target, null, inlineLimitBytes);
+                .merge(oldestFirst, target, inlineLimitBytes);
     }
 
     /** Like {@link #merge}, for adds that bring rows back: each changes data, whatever it did at first. */
@@ -61,26 +61,19 @@ public final class RunMerger {
                         RowBatch.DATA_CHANGE,
                         Use.MAINTENANCE,
                         Priority.BULK)
-                .merge(oldestFirst, target, null, 0);
+                .merge(oldestFirst, target, 0);
     }
 
-    /** Like {@link #merge}, into a stored run whose id the caller has chosen. */
-    public static @Nullable RunRef mergeAs(RunId id, List<MaskedRun> oldestFirst, Runs target) {
-        return new RunMerger(
-                        target.resources(), id.bornSlot(), Duplicates.NEWEST_WINS, 0, Use.MAINTENANCE, Priority.BULK)
-                .merge(oldestFirst, target, id, 0);
-    }
-
-    private @Nullable RunRef merge(List<MaskedRun> oldestFirst, Runs target, @Nullable RunId id, int inlineLimitBytes) {
+    private @Nullable RunRef merge(List<MaskedRun> oldestFirst, Runs target, int inlineLimitBytes) {
         List<MaskedRun> inputs = new ArrayList<>(oldestFirst);
         inputs.removeIf(input -> input.liveRows() == 0);
         Collections.reverse(inputs);
         if (excessBytes(inputs) <= 0) {
-            return pass(inputs, target, id, inlineLimitBytes);
+            return pass(inputs, target, inlineLimitBytes);
         }
         try (Spill spill = target.resources().disk().newSpill()) {
             Runs spilled = new Runs(spill, target.resources());
-            return pass(reduce(inputs, spilled), target, id, inlineLimitBytes);
+            return pass(reduce(inputs, spilled), target, inlineLimitBytes);
         }
     }
 
@@ -96,7 +89,7 @@ public final class RunMerger {
         for (long excess = excessBytes(inputs); excess > 0; excess = excessBytes(inputs)) {
             next = next + 2 > inputs.size() ? 0 : next;
             List<MaskedRun> group = inputs.subList(next, groupEnd(inputs, next, excess));
-            RunRef merged = pass(group, spilled, null, 0);
+            RunRef merged = pass(group, spilled, 0);
             // Deleting what the spill does not hold does nothing, so the caller's runs are safe.
             group.forEach(input -> spilled.delete(input.run().ref()));
             group.clear();
@@ -123,14 +116,13 @@ public final class RunMerger {
     }
 
     @SuppressWarnings("try")
-    private @Nullable RunRef pass(List<MaskedRun> newestFirst, Runs target, @Nullable RunId id, int inlineLimitBytes) {
+    private @Nullable RunRef pass(List<MaskedRun> newestFirst, Runs target, int inlineLimitBytes) {
         Cores cores = resources.cores();
         boolean isBackground = priority == Priority.BACKGROUND;
         // The extra worker keeps a core busy while another waits for its part to become durable.
         MergeSizing sizing = MergeSizing.of(newestFirst, shareBytes, isBackground ? 1 : cores.count() + 1);
         try (Reservation memory = resources.memory().reserve(use, "merging runs", sizing.totalBytes());
-                RunOutput output = new RunOutput(
-                        target, id == null ? RunId.random(bornSlot, resources.platform()) : id, inlineLimitBytes)) {
+                RunOutput output = new RunOutput(target, bornSlot, inlineLimitBytes)) {
             Runnable pause = isBackground ? cores::yieldToUrgent : () -> {};
             MergePass pass = new MergePass(
                     newestFirst,

@@ -33,12 +33,8 @@ final class RunOutput implements AutoCloseable {
     private boolean isSettled;
 
     RunOutput(Runs target, long bornSlot, int inlineLimitBytes) {
-        this(target, RunId.random(bornSlot, target.resources().platform()), inlineLimitBytes);
-    }
-
-    RunOutput(Runs target, RunId id, int inlineLimitBytes) {
         this.store = target.store();
-        this.id = id;
+        this.id = RunId.random(bornSlot, target.resources().platform());
         this.inlineLimitBytes = inlineLimitBytes;
         this.bounds = new PartBounds(target.resources());
     }

@@ -14,6 +14,11 @@ public record StreamId(Role role, int column, Kind kind) {
     /** Marks the rows that may hold {@link Contradictions}. A run's writer derives it from the other streams. */
     public static final StreamId SUSPECTS = new StreamId(Role.SUSPECT, 0, Kind.LONG);
 
+    /** In runs of keys: what became of each write, and why it was refused. */
+    public static final StreamId OUTCOMES = new StreamId(Role.OUTCOME, 0, Kind.LONG);
+
+    public static final StreamId REASONS = new StreamId(Role.REASON, 0, Kind.BYTES);
+
     private static final Role[] ROLES = Role.values();
     private static final Kind[] KINDS = Kind.values();
 
@@ -24,7 +29,9 @@ public record StreamId(Role role, int column, Kind kind) {
         MIN,
         MAX,
         NULL_COUNT,
-        SUSPECT;
+        SUSPECT,
+        OUTCOME,
+        REASON;
 
         public boolean isOfLeaf() {
             return this == MIN || this == MAX || this == NULL_COUNT;

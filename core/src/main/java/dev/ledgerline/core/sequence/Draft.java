@@ -27,10 +27,10 @@ final class Draft {
     private long bytes;
     private @Nullable Forgetting forgetting;
 
-    Draft(Transitions transitions, TableState base) {
+    Draft(Transitions transitions, TableState base, long term) {
         this.transitions = transitions;
         this.base = base;
-        this.state = base.inNextSlot();
+        this.state = base.inNextSlot(new Slot.Stamp(term, base.digest()));
     }
 
     /** A root is the state at the end of a slot, so a version that gets one ends its slot. So does forgetting keys. */
@@ -107,8 +107,9 @@ final class Draft {
 
     Slot toSlot(long term, long lastConfirmed) {
         return new Slot(
-                state.slot(),
                 term,
+                base.digest(),
+                state.slot(),
                 base.version(),
                 state.version(),
                 state.timeMillis(),

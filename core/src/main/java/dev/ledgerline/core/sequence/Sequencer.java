@@ -235,7 +235,7 @@ public final class Sequencer {
         if (base == null) {
             return null;
         }
-        Draft draft = new Draft(transitions, base);
+        Draft draft = new Draft(transitions, base, term());
         try {
             for (Ticket ticket = next(draft); ticket != null; ticket = next(draft)) {
                 draft.decide(ticket);

@@ -2,6 +2,7 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.Storage;
@@ -31,7 +32,7 @@ public final class SingleUse {
     private boolean outdated;
 
     /** Its owner is a task of a merge, or {@link #COMMITS}. */
-    private record Mark(String owner, long version) {}
+    public record Mark(@Tag("o") String owner, @Tag("v") long version) {}
 
     public SingleUse(TableLog table, Change change) {
         this.table = table;

@@ -199,8 +199,9 @@ public final class Takeover {
                     .forEachBlocking(
                             span - reach,
                             i -> log.fill(new Slot(
-                                    base.slot() + 1 + i,
                                     fence.term(),
+                                    base.digest(),
+                                    base.slot() + 1 + i,
                                     base.version(),
                                     base.version(),
                                     base.timeMillis(),

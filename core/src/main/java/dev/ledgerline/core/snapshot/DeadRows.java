@@ -4,6 +4,7 @@ import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.cache.RecentObjects;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.RunId;
@@ -23,7 +24,8 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param recent the rows that died since {@code saved} was written, and none of those in it
  */
-public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
+public record DeadRows(
+        @Tag("s") @Nullable Saved saved, @Tag("r") RoaringBitmap recent) {
     public static final DeadRows NONE = new DeadRows(null, new RoaringBitmap());
 
     /**
@@ -32,7 +34,10 @@ public record DeadRows(@Nullable Saved saved, RoaringBitmap recent) {
      * @param checksum that of its object, by which a process that has worked it out knows that it was right; absent in
      *     format 1
      */
-    public record Saved(RunId id, int count, @Nullable Integer checksum) {
+    public record Saved(
+            @Tag("i") RunId id,
+            @Tag("n") int count,
+            @Tag("c") @Nullable Integer checksum) {
         /** A bit for each row of the largest run that compaction makes. */
         private static final long USUAL_LARGEST_BYTES = 4 << 20;
 

@@ -1,11 +1,12 @@
 package dev.ledgerline.core.snapshot;
 
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import java.util.stream.Stream;
 
 /** A run of adds, and those of its rows that no longer count. */
-public record LiveRun(RunRef ref, DeadRows dead) {
+public record LiveRun(@Tag("r") RunRef ref, @Tag("d") DeadRows dead) {
     public static LiveRun whole(RunRef ref) {
         return new LiveRun(ref, DeadRows.NONE);
     }

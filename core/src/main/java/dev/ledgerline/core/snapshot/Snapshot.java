@@ -1,5 +1,6 @@
 package dev.ledgerline.core.snapshot;
 
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Whether a row is dead depends on the commits alone, not on which other runs a snapshot has. Two coordinators that
  * hold the same run at the same version therefore agree on its dead rows, and can trade positions in it.
  */
-public record Snapshot(List<LiveRun> runs) {
+public record Snapshot(@Tag("r") List<LiveRun> runs) {
     public static final Snapshot EMPTY = new Snapshot(List.of());
 
     public long liveFiles() {

@@ -1,10 +1,9 @@
 package dev.ledgerline.core.state;
 
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Receipt;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,57 +12,57 @@ import org.jspecify.annotations.Nullable;
  *
  * @param createdSlot orders the tables that had this name
  * @param keys of the name's latest creates and drops, oldest first. Other keys end with their table, but a late copy
- *     of one of these would meet the next. Before them come as many of their latest refusals
+ *     of one of these would meet the next
+ * @param refusals the latest of creates and drops, oldest first
  */
-public record Identity(String id, long createdSlot, TableDefinition definition, boolean dropped, List<Key> keys) {
+public record Identity(
+        @Tag("i") String id,
+        @Tag("s") long createdSlot,
+        @Tag("d") TableDefinition definition,
+        @Tag("x") boolean dropped,
+        @Tag("k") List<Key> keys,
+        @Tag("r") List<Refusal> refusals) {
     public static final int KEPT_KEYS = 256;
 
-    /** Stands before the time of a refusal, where a table's id would. So release 0.2 reads it, and never asks for it. */
-    private static final String REFUSED_AT = "refused at ";
+    /** The hash of an idempotency key, and the table that its write created or dropped. */
+    public record Key(@Tag("h") String hash, @Tag("i") String tableId) {}
 
-    /** The hash of an idempotency key, and the table that its write created or dropped. Or the hash of a refusal. */
-    public record Key(String hash, String tableId) {}
-
-    public Identity {
-        // Format 1 has none.
-        keys = Objects.requireNonNullElse(keys, List.of());
-    }
+    public record Refusal(@Tag("h") String hash, @Tag("t") long timeMillis) {}
 
     static Identity created(@Nullable Identity before, Entry.Created entry, long slot) {
-        List<Key> earlier = before == null ? List.of() : before.keys;
-        return new Identity(entry.id(), slot, entry.definition(), false, plus(earlier, entry.key(), entry.id()));
+        List<Key> keys = plus(before == null ? List.of() : before.keys, entry.key(), entry.id());
+        return new Identity(
+                entry.id(), slot, entry.definition(), false, keys, before == null ? List.of() : before.refusals);
     }
 
     Identity after(Entry.Dropped entry) {
-        return new Identity(id, createdSlot, definition, true, plus(keys, entry.key(), id));
+        return new Identity(id, createdSlot, definition, true, plus(keys, entry.key(), id), refusals);
     }
 
-    Identity after(Receipt refusal) {
-        Key key = new Key(refusal.key(), REFUSED_AT + refusal.timeMillis());
-        return new Identity(id, createdSlot, definition, dropped, joined(latest(refusals(keys), key), writes(keys)));
+    Identity after(Entry.NameRefused entry) {
+        Refusal refusal = new Refusal(entry.key(), entry.timeMillis());
+        return new Identity(id, createdSlot, definition, dropped, keys, latest(refusals, refusal));
     }
 
     public boolean hasRefused(String hash) {
-        return tableOfKey(hash) != null;
+        return refusals.stream().anyMatch(refusal -> refusal.hash.equals(hash));
     }
 
     public boolean mayHaveForgottenKeys() {
-        return writes(keys).size() >= KEPT_KEYS;
+        return keys.size() >= KEPT_KEYS;
     }
 
     public boolean mayHaveForgottenRefusals() {
-        return refusals(keys).size() >= KEPT_KEYS;
+        return refusals.size() >= KEPT_KEYS;
     }
 
     /** Whether refusals from {@code timeMillis} on may have been displaced by later ones. */
     public boolean mayHaveForgottenRefusalsSince(long timeMillis) {
-        List<Key> kept = refusals(keys);
-        return kept.size() >= KEPT_KEYS
-                && Long.parseLong(kept.get(0).tableId.substring(REFUSED_AT.length())) >= timeMillis;
+        return mayHaveForgottenRefusals() && refusals.get(0).timeMillis >= timeMillis;
     }
 
     Identity withDefinition(TableDefinition next) {
-        return new Identity(id, createdSlot, next, dropped, keys);
+        return new Identity(id, createdSlot, next, dropped, keys, refusals);
     }
 
     /** Later formats keep the key of every create, so no table that has one goes back to format 1. */
@@ -81,25 +80,12 @@ public record Identity(String id, long createdSlot, TableDefinition definition, 
     }
 
     private static List<Key> plus(List<Key> keys, @Nullable String hash, String tableId) {
-        return hash == null ? keys : joined(refusals(keys), latest(writes(keys), new Key(hash, tableId)));
+        return hash == null ? keys : latest(keys, new Key(hash, tableId));
     }
 
-    private static List<Key> latest(List<Key> keys, Key next) {
-        return Stream.concat(keys.stream(), Stream.of(next))
-                .skip(Math.max(0, keys.size() + 1 - KEPT_KEYS))
+    private static <T> List<T> latest(List<T> kept, T next) {
+        return Stream.concat(kept.stream(), Stream.of(next))
+                .skip(Math.max(0, kept.size() + 1 - KEPT_KEYS))
                 .toList();
-    }
-
-    /** Refusals come first, where release 0.2 makes room. */
-    private static List<Key> joined(List<Key> refusals, List<Key> writes) {
-        return Stream.concat(refusals.stream(), writes.stream()).toList();
-    }
-
-    private static List<Key> refusals(List<Key> keys) {
-        return keys.stream().filter(key -> key.tableId.startsWith(REFUSED_AT)).toList();
-    }
-
-    private static List<Key> writes(List<Key> keys) {
-        return keys.stream().filter(key -> !key.tableId.startsWith(REFUSED_AT)).toList();
     }
 }

@@ -33,7 +33,10 @@ public final class StateSize {
                 + layout.claims().size()
                 + state.merges().size()
                 + state.upkeep().damaged().size()
-                + (state.identity() == null ? 0 : state.identity().keys().size());
+                + (state.identity() == null
+                        ? 0
+                        : state.identity().keys().size()
+                                + state.identity().refusals().size());
         long bytes = layout.tailBytes() + ITEM_BYTES * items;
         for (LiveRun run : layout.files().runs()) {
             bytes += run.dead().recent().getLongSizeInBytes();

@@ -2,10 +2,13 @@ package dev.ledgerline.core.state;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.Layout;
+import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Snapshot;
 import java.time.Duration;
@@ -13,11 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the log up to a slot says. Immutable. A checkpoint's root is one of these, stored.
  *
+ * @param features stored first, so that an unknown one is met before anything that it brought
  * @param slot the last slot applied, or -1
  * @param sequencer null if none, or if it resigned
  * @param identity null if no table was ever created here
@@ -25,17 +31,19 @@ import org.jspecify.annotations.Nullable;
  * @param epochs by streaming writer
  */
 public record TableState(
-        long slot,
-        long version,
-        long timeMillis,
-        Entry.@Nullable Fence sequencer,
-        @Nullable Identity identity,
-        Layout layout,
-        List<Entry.MergeOpened> merges,
-        Map<String, Long> epochs,
-        Upkeep upkeep) {
-    public static final TableState BLANK =
-            new TableState(-1, 0, 0, null, null, Layout.EMPTY, List.of(), Map.of(), Upkeep.NONE);
+        @Tag("f") Features features,
+        @Tag("s") long slot,
+        @Tag("c") Chain chain,
+        @Tag("v") long version,
+        @Tag("t") long timeMillis,
+        @Tag("q") Entry.@Nullable Fence sequencer,
+        @Tag("i") @Nullable Identity identity,
+        @Tag("l") Layout layout,
+        @Tag("m") List<Entry.MergeOpened> merges,
+        @Tag("e") Map<String, Entry.Epoch> epochs,
+        @Tag("u") Upkeep upkeep) {
+    public static final TableState BLANK = new TableState(
+            Features.NONE, -1, Chain.UNBEGUN, 0, 0, null, null, Layout.EMPTY, List.of(), Map.of(), Upkeep.NONE);
 
     public boolean exists() {
         return identity != null && !identity.dropped();
@@ -56,6 +64,28 @@ public record TableState(
     /** The id of the table that the create or drop with this key was for, or null if there was none. */
     public @Nullable String tableOfKey(String key) {
         return identity == null ? null : identity.tableOfKey(key);
+    }
+
+    /** The running digest of the log up to {@link #slot}. Together, the two name one history. */
+    public long digest() {
+        return chain.digest();
+    }
+
+    /** The digest as of an earlier slot, or empty if that is too many terms ago. */
+    public OptionalLong digestAt(long earlierSlot) {
+        return chain.digestAt(earlierSlot);
+    }
+
+    /** The stamp of the last slot, or null if that is of format 1 or 2. */
+    public Slot.@Nullable Stamp stamp() {
+        return chain.last();
+    }
+
+    /** The number of each streaming writer's last epoch. */
+    public Map<String, Long> epochNumbers() {
+        Map<String, Long> numbers = new TreeMap<>();
+        epochs.forEach((app, epoch) -> numbers.put(app, epoch.number()));
+        return numbers;
     }
 
     public Snapshot files() {
@@ -118,21 +148,35 @@ public record TableState(
     }
 
     public TableState withLayout(Layout next) {
-        return new TableState(slot, version, timeMillis, sequencer, identity, next, merges, epochs, upkeep);
+        return new TableState(
+                features, slot, chain, version, timeMillis, sequencer, identity, next, merges, epochs, upkeep);
     }
 
     public TableState withUpkeep(Upkeep next) {
-        return new TableState(slot, version, timeMillis, sequencer, identity, layout, merges, epochs, next);
+        return new TableState(
+                features, slot, chain, version, timeMillis, sequencer, identity, layout, merges, epochs, next);
     }
 
-    /** This state at the start of the next slot. */
-    public TableState inNextSlot() {
-        return new TableState(slot + 1, version, timeMillis, sequencer, identity, layout, merges, epochs, upkeep);
+    /** This state at the start of the next slot, which has that stamp. */
+    public TableState inNextSlot(Slot.@Nullable Stamp stamp) {
+        return new TableState(
+                features,
+                slot + 1,
+                chain.endingWith(stamp),
+                version,
+                timeMillis,
+                sequencer,
+                identity,
+                layout,
+                merges,
+                epochs,
+                upkeep);
     }
 
     /** This draft, to which nothing has been applied yet, as the state that it came from. */
     public TableState beforeThisSlot() {
-        return new TableState(slot - 1, version, timeMillis, sequencer, identity, layout, merges, epochs, upkeep);
+        return new TableState(
+                features, slot - 1, chain, version, timeMillis, sequencer, identity, layout, merges, epochs, upkeep);
     }
 
     Identity requireIdentity() {
@@ -140,14 +184,27 @@ public record TableState(
     }
 
     TableState withSequencer(Entry.@Nullable Fence next) {
-        return new TableState(slot, version, timeMillis, next, identity, layout, merges, epochs, upkeep);
+        return new TableState(
+                features, slot, chain, version, timeMillis, next, identity, layout, merges, epochs, upkeep);
+    }
+
+    TableState withChain(Chain next) {
+        return new TableState(
+                features, slot, next, version, timeMillis, sequencer, identity, layout, merges, epochs, upkeep);
+    }
+
+    TableState withFeatures(Features next) {
+        return new TableState(
+                next, slot, chain, version, timeMillis, sequencer, identity, layout, merges, epochs, upkeep);
     }
 
     TableState withIdentity(Identity next) {
-        return new TableState(slot, version, timeMillis, sequencer, next, layout, merges, epochs, upkeep);
+        return new TableState(
+                features, slot, chain, version, timeMillis, sequencer, next, layout, merges, epochs, upkeep);
     }
 
     TableState withMerges(List<Entry.MergeOpened> next) {
-        return new TableState(slot, version, timeMillis, sequencer, identity, layout, next, epochs, upkeep);
+        return new TableState(
+                features, slot, chain, version, timeMillis, sequencer, identity, layout, next, epochs, upkeep);
     }
 }

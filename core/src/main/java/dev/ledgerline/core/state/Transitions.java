@@ -5,6 +5,7 @@ import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.Receipts;
 import dev.ledgerline.core.log.RecordKind;
@@ -62,9 +63,10 @@ public final class Transitions {
 
     /** Applies {@code slot}, which follows {@code state}, but no commit after {@code lastVersion}. */
     public TableState apply(TableState state, Slot slot, long lastVersion) {
+        requireSameHistory(state, slot);
         if (!slot.isFence() && !state.isSequencedBy(slot.term())) {
             // It is void: it was in flight when a fence ended its term.
-            return state.inNextSlot();
+            return state.inNextSlot(slot.stamp());
         }
         if (slot.versionBefore() != state.version() && !(slot.isFence() && slot.unconfirmed() > 0)) {
             throw new CorruptException(
@@ -72,7 +74,7 @@ public final class Transitions {
                     "it follows version " + slot.versionBefore() + ", but the log before it ends at "
                             + state.version());
         }
-        TableState next = state.inNextSlot();
+        TableState next = state.inNextSlot(slot.stamp());
         for (Entry entry : slot.entries()) {
             if (entry instanceof Entry.Commit commit && commit.version() > lastVersion) {
                 break;
@@ -82,12 +84,22 @@ public final class Transitions {
         return next;
     }
 
+    /** Every slot, even a void one or a fence that does not know what it follows, knows the log up to some slot. */
+    private static void requireSameHistory(TableState state, Slot slot) {
+        long digest = Objects.requireNonNullElse(slot.digest(), Chain.NO_DIGEST);
+        if (!slot.isStray() && state.digestAt(slot.lastConfirmed()).orElse(digest) != digest) {
+            throw new CorruptException(
+                    Log.nameOf(slot.number()),
+                    "it continues another history than the log before it, as when two copies of a table are mixed");
+        }
+    }
+
     public TableState apply(TableState state, Entry entry) {
         Upkeep upkeep = state.upkeep();
         if (entry instanceof Entry.Commit commit) {
             return commit(state, commit);
         } else if (entry instanceof Entry.Fence fence) {
-            return state.withSequencer(fence);
+            return fence(state, fence);
         } else if (entry instanceof Entry.Resigned) {
             return state.withSequencer(null);
         } else if (entry instanceof Entry.Created created) {
@@ -97,7 +109,14 @@ public final class Transitions {
             Identity identity = state.requireIdentity().after(dropped);
             return emptied(state, dropped.key(), state.version(), state.timeMillis(), identity, upkeep);
         } else if (entry instanceof Entry.EpochSkipped skipped) {
-            return skip(state, skipped.receipt());
+            return remember(state, skipped.key(), new Outcome.Skipped(skipped.digest()), skipped.timeMillis());
+        } else if (entry instanceof Entry.Refused refused) {
+            return remember(
+                    state, refused.key(), new Outcome.Refused(refused.cause(), refused.reason()), refused.timeMillis());
+        } else if (entry instanceof Entry.NameRefused refused) {
+            return state.withIdentity(state.requireIdentity().after(refused));
+        } else if (entry instanceof Entry.FeaturesRequired required) {
+            return state.withFeatures(required.features());
         } else if (entry instanceof Entry.MergeOpened opened) {
             return openMerge(state, opened);
         } else if (entry instanceof Entry.MergeAbandoned abandoned) {
@@ -122,10 +141,21 @@ public final class Transitions {
         return claim(state, (Entry.Claimed) entry);
     }
 
+    /** The digest begins with the first fence of format 3, since the roots before that have none. */
+    private static TableState fence(TableState state, Entry.Fence fence) {
+        boolean hasDigest = state.stamp() != null || state.digest() != Chain.NO_DIGEST;
+        Chain chain = hasDigest && !state.isSequencedBy(fence.term())
+                ? state.chain().withTerm(fence.term(), state.slot(), state.version(), state.timeMillis())
+                : state.chain();
+        return state.withChain(chain).withSequencer(fence);
+    }
+
     private static TableState emptied(
             TableState state, @Nullable String key, long version, long timeMillis, Identity identity, Upkeep upkeep) {
         return new TableState(
+                state.features(),
                 state.slot(),
+                state.chain(),
                 version,
                 timeMillis,
                 state.sequencer(),
@@ -141,59 +171,59 @@ public final class Transitions {
     }
 
     private TableState commit(TableState state, Entry.Commit commit) {
-        Map<String, Long> epochs = Objects.requireNonNullElse(commit.restoredEpochs(), state.epochs());
+        Map<String, Entry.Epoch> epochs = Objects.requireNonNullElse(commit.restoredEpochs(), state.epochs());
         if (commit.epoch() != null) {
             epochs = new TreeMap<>(epochs);
-            epochs.put(commit.epoch().app(), commit.epoch().number());
+            epochs.put(commit.epoch().app(), commit.epoch());
         }
         TableDefinition definition = commit.definition();
         return new TableState(
+                state.features(),
                 state.slot(),
+                state.chain(),
                 commit.version(),
                 commit.timeMillis(),
                 state.sequencer(),
                 definition == null ? state.identity() : state.requireIdentity().withDefinition(definition),
-                commit(state.layout(), commit),
+                commit(state.layout(), commit, state.slot()),
                 commit.merge() == null ? state.merges() : without(state.merges(), commit.merge()),
                 epochs,
                 state.upkeep());
     }
 
-    private Layout commit(Layout layout, Entry.Commit commit) {
+    private Layout commit(Layout layout, Entry.Commit commit, long slot) {
         Change change = commit.change();
         Snapshot files = layout.files();
         List<Rows> killed = shortcuts && commit.killed().stream().allMatch(rows -> files.holds(rows.run()))
                 ? commit.killed()
                 : new Resolution(storage, change).killedIn(files);
         List<DatedRun> removed = change.removes().stream()
-                .map(ref -> new DatedRun(ref, ref.rows(), commit.timeMillis(), commit.version()))
+                .map(ref -> new DatedRun(ref, ref.rows(), commit.timeMillis(), commit.version(), 0))
                 .toList();
-        Receipt receipt = new Receipt(commit.key(), change.digest(), commit.version(), commit.timeMillis());
+        Receipt receipt = new Receipt(
+                commit.key(), new Outcome.Committed(change.digest()), commit.version(), commit.timeMillis(), slot);
         return new Layout(
                 files.apply(killed, change.adds()),
                 plus(layout.removals(), removed),
                 layout.keys(),
                 layout.claims(),
-                Receipts.of(layout.receipts()).plus(receipt));
+                Receipts.of(layout.receipts()).plus(receipt),
+                layout.forgottenSlot());
     }
 
-    private static TableState skip(TableState state, Receipt receipt) {
+    private static TableState remember(TableState state, String key, Outcome outcome, long timeMillis) {
+        Receipt receipt = new Receipt(key, outcome, state.version(), timeMillis, state.slot());
         Layout layout = state.layout();
-        TableState next = state.withLayout(
+        return state.withLayout(
                 layout.withReceipts(Receipts.of(layout.receipts()).plus(receipt)));
-        return receipt.digest() == Receipt.NAME_REFUSED
-                ? next.withIdentity(next.requireIdentity().after(receipt))
-                : next;
     }
 
     private static TableState openMerge(TableState state, Entry.MergeOpened merge) {
-        Layout layout = state.layout();
+        TableState opened = state.withMerges(plus(state.merges(), List.of(merge)));
         RunId id = merge.id();
-        List<Receipt> receipt = merge.timeMillis() == null
-                ? List.of()
-                : List.of(new Receipt(Entry.MergeOpened.keyOf(id), id.bornSlot(), state.version(), merge.timeMillis()));
-        return state.withMerges(plus(state.merges(), List.of(merge)))
-                .withLayout(layout.withReceipts(plus(layout.receipts(), receipt)));
+        return merge.timeMillis() == null
+                ? opened
+                : remember(opened, Entry.MergeOpened.keyOf(id), new Outcome.Opened(id.bornSlot()), merge.timeMillis());
     }
 
     private TableState rewriteFiles(TableState state, Entry.FilesRewritten entry) {
@@ -219,6 +249,9 @@ public final class Transitions {
         List<RunId> outputs = DatedRun.ids(entry.outputs());
         int held = Swap.countHeld(runs, DatedRun::id, entry.inputs());
         // Dropping records is no shortcut: it holds for whichever of the inputs are here.
+        if (outputs.isEmpty() && entry.shelf() == RecordKind.KEYS) {
+            return state.withLayout(state.layout().forgetting(entry.inputs()));
+        }
         if (outputs.isEmpty()
                 || (held == entry.inputs().size() && outputs.stream().noneMatch(avoided))) {
             List<DatedRun> next = Swap.apply(runs, DatedRun::id, entry.inputs(), entry.outputs());

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.state;
 
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.run.RunId;
 import java.util.Collection;
@@ -18,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param divergedSlot after which this process's layout is not the log's, having avoided damage; null in every root
  */
 public record Upkeep(
-        long checkpointVersion,
-        long checkpointSlot,
-        Cleanup cleanup,
-        long vacuumedVersion,
-        long repairedSlot,
-        List<RunId> damaged,
-        @Nullable Long divergedSlot) {
+        @Tag("v") long checkpointVersion,
+        @Tag("s") long checkpointSlot,
+        @Tag("c") Cleanup cleanup,
+        @Tag("x") long vacuumedVersion,
+        @Tag("r") long repairedSlot,
+        @Tag("d") List<RunId> damaged,
+        @Tag("y") @Nullable Long divergedSlot) {
     static final Upkeep NONE = new Upkeep(0, 0, Cleanup.NONE, 0, -1, List.of(), null);
 
     public boolean hasDiverged() {

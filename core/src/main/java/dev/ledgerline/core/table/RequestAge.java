@@ -50,7 +50,8 @@ final class RequestAge {
                 return;
             }
             Duration age = ageOf(table, sentNanos);
-            if (age.compareTo(ALWAYS_YOUNG) <= 0 || identity.keys().size() < Identity.KEPT_KEYS) {
+            if (age.compareTo(ALWAYS_YOUNG) <= 0
+                    || !(identity.mayHaveForgottenKeys() || identity.mayHaveForgottenRefusals())) {
                 return;
             }
             long sentMillis = table.clock().earliestMillis() - age.toMillis();

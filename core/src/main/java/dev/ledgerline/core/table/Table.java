@@ -100,7 +100,7 @@ public final class Table {
                         head.slot(),
                         head.sequencerAddress(),
                         state.files().runs().size(),
-                        state.epochs()));
+                        state.epochNumbers()));
     }
 
     public View read(At at) {

@@ -6,7 +6,6 @@ import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.sequence.TableLog;
@@ -27,7 +26,6 @@ record Tombstones(TableLog table, Router router) {
      * @param isShortOfRoom leaves it to a later call to merge tombstones
      */
     void add(MaskedRun deleted, boolean isShortOfRoom) {
-        Storage storage = table.storage();
         TableState state = table.current();
         long nowMillis = table.clock().latestMillis();
         List<RunRef> earlier = new ArrayList<>(state.layout().claims().stream()
@@ -37,7 +35,7 @@ record Tombstones(TableLog table, Router router) {
         while (true) {
             List<RunRef> absorbed = CompactionPolicy.absorbedBy(deleted.liveRows(), earlier, RunRef::rows);
             try {
-                write(Claim.tombstoneId(storage.newId(state.slot()), nowMillis), deleted, absorbed);
+                write(deleted, absorbed, state.slot(), nowMillis);
                 return;
             } catch (CorruptException damage) {
                 // A damaged tombstone stays by itself until it is mended or dropped.
@@ -48,12 +46,15 @@ record Tombstones(TableLog table, Router router) {
         }
     }
 
-    private void write(RunId id, MaskedRun deleted, List<RunRef> absorbed) {
+    private void write(MaskedRun deleted, List<RunRef> absorbed, long bornSlot, long nowMillis) {
         Storage storage = table.storage();
         List<MaskedRun> all = new ArrayList<>(storage.openWhole(absorbed));
         all.add(deleted);
-        RunRef tombstone = storage.readBack(RunMerger.mergeAs(id, all, storage.runs()), Cores.Priority.BULK);
-        router.send(new Request.MakeClaim(absorbed.stream().map(RunRef::id).toList(), tombstone));
+        RunRef paths = storage.merge(all, bornSlot, Cores.Priority.BULK);
+        if (paths != null) {
+            router.send(new Request.AddTombstone(
+                    absorbed.stream().map(RunRef::id).toList(), Claim.tombstone(paths, nowMillis)));
+        }
     }
 
     /** While a lost tombstone stays, no add without a file is accepted. So it goes once its commits are long overdue. */

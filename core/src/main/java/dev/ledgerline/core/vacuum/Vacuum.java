@@ -133,8 +133,7 @@ public final class Vacuum {
             done.clear();
             TableState state = table.current();
             for (Claim left : state.layout().claims()) {
-                if (left.status() != Claim.Status.SPENT
-                        && !left.isTombstone()
+                if (left.isUnfinished()
                         && (dryRun
                                 || router.send(new Request.ShareClaim(left.ref().id())) != Request.NOTHING)) {
                     // Whoever made the claim, only what the table does not know goes.

@@ -193,7 +193,15 @@ class LostObjectsTest {
             behind.table()
                     .log()
                     .log()
-                    .fill(new Slot(at.slot() + 1, 7, at.version(), at.version(), at.timeMillis(), 0, List.of(fence)));
+                    .fill(new Slot(
+                            7,
+                            at.digest(),
+                            at.slot() + 1,
+                            at.version(),
+                            at.version(),
+                            at.timeMillis(),
+                            0,
+                            List.of(fence)));
 
             assertRefused(ErrorCode.CORRUPT, () -> cluster.start().version())
                     .hasMessageContaining(Log.nameOf(at.slot() + 1));

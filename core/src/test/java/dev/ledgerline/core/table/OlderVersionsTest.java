@@ -73,7 +73,9 @@ class OlderVersionsTest {
             table.storage().store().delete(List.of(Log.nameOf(freed.number())));
             long version = freed.versionBefore();
             List<Entry> fence = List.of(new Entry.Fence(7, "paused", false, false));
-            assertThat(table.log().fill(new Slot(freed.number(), 7, version, version, freed.timeMillis(), 0, fence)))
+            assertThat(table.log()
+                            .fill(new Slot(
+                                    7, freed.digest(), freed.number(), version, version, freed.timeMillis(), 0, fence)))
                     .isTrue();
 
             assertRefused(ErrorCode.CORRUPT, () -> table.at(head, 1));

@@ -50,9 +50,10 @@ class ReadBackTest {
 
     @Test
     void thousandsOfSimilarAppNamesSurviveARestart() {
-        Map<String, Long> epochs = new TreeMap<>();
+        Map<String, Entry.Epoch> epochs = new TreeMap<>();
         for (int i = 0; i < 10_000; i++) {
-            epochs.put(String.format(Locale.ROOT, "ingest-worker-2026-12-%02d-w%03d", i / 300, i % 300), 1L);
+            String app = String.format(Locale.ROOT, "ingest-worker-2026-12-%02d-w%03d", i / 300, i % 300);
+            epochs.put(app, new Entry.Epoch(app, 1, null));
         }
         try (TableFixture fixture = new TableFixture(1, TableFixture.DEFINITION)) {
             fixture.table().log().sequencer().submit(draft -> List.of(commit(draft, 1, "a", null, epochs)));
@@ -163,8 +164,15 @@ class ReadBackTest {
 
     /** Splices the entries in by hand, since this release seals nothing so large. They are the last of a slot's body. */
     private static byte[] oversizedSlot(TableState before, int commits) {
-        byte[] empty = Envelope.SLOT.seal(
-                new Slot(before.slot() + 1, before.sequencer().term(), 0, commits, before.timeMillis(), 0, List.of()));
+        byte[] empty = Envelope.SLOT.seal(new Slot(
+                before.sequencer().term(),
+                before.digest(),
+                before.slot() + 1,
+                0,
+                commits,
+                before.timeMillis(),
+                0,
+                List.of()));
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         // Left out: an empty list, the end of the map and the checksum. Put in: a list of open length.
         out.write(empty, 0, empty.length - 2 - Integer.BYTES);
@@ -186,7 +194,7 @@ class ReadBackTest {
     }
 
     private static Entry commit(
-            TableState base, int step, String author, TableDefinition definition, Map<String, Long> epochs) {
+            TableState base, int step, String author, TableDefinition definition, Map<String, Entry.Epoch> epochs) {
         long version = base.version() + step;
         return new Entry.Commit(
                 version,

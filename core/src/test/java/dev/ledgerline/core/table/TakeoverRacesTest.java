@@ -270,8 +270,9 @@ class TakeoverRacesTest {
     private Slot slotOf(long number, Entry.Fence fence) {
         int unconfirmed = (int) Math.min(number - first, Log.MAX_IN_FLIGHT - 1);
         return new Slot(
-                number,
                 fence.term(),
+                start.digest(),
+                number,
                 start.version(),
                 start.version(),
                 start.timeMillis(),

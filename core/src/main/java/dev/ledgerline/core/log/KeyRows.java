@@ -1,0 +1,92 @@
+package dev.ledgerline.core.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ledgerline.core.run.BlockReader;
+import dev.ledgerline.core.run.BytesVector;
+import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.LongVector;
+import dev.ledgerline.core.run.Part;
+import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.StreamId;
+import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.store.CorruptException;
+import java.util.Objects;
+
+/**
+ * Receipts as the rows of a run. The path is the key, the size the version, and the modification time the outcome's
+ * number. One stream says which outcome that is, and another holds a refusal's reason.
+ */
+public final class KeyRows {
+    // Stored.
+    private static final int COMMITTED = 0;
+    private static final int SKIPPED = 1;
+    private static final int OPENED = 2;
+    private static final int REFUSED = 3;
+
+    private KeyRows() {}
+
+    public static void add(Receipt receipt, RowBatch rows) {
+        Outcome outcome = receipt.outcome();
+        if (outcome instanceof Outcome.Committed committed) {
+            add(receipt, COMMITTED, committed.digest(), rows);
+        } else if (outcome instanceof Outcome.Skipped skipped) {
+            add(receipt, SKIPPED, skipped.digest(), rows);
+        } else if (outcome instanceof Outcome.Opened opened) {
+            add(receipt, OPENED, opened.bornSlot(), rows);
+        } else if (outcome instanceof Outcome.Refused refused) {
+            int row = add(receipt, REFUSED, refused.cause().code().status(), rows);
+            if (refused.reason() != null) {
+                rows.bytes(StreamId.REASONS).set(row, refused.reason().getBytes(UTF_8));
+            }
+        } else {
+            rows.addEntry(receipt.key(), receipt.version(), ((Outcome.Unstated) outcome).number());
+        }
+    }
+
+    private static int add(Receipt receipt, int kind, long number, RowBatch rows) {
+        int row = rows.addEntry(receipt.key(), receipt.version(), number);
+        rows.longs(StreamId.OUTCOMES).set(row, kind);
+        return row;
+    }
+
+    /** A row of {@code run}, which is {@code keys} opened. */
+    public static Receipt read(DatedRun keys, Run run, int row) {
+        EntryCursor entry = run.entries();
+        entry.seek(row);
+        return new Receipt(
+                entry.path(),
+                outcome(run, row, entry.modificationTime()),
+                entry.size(),
+                keys.newestMillis(),
+                keys.newestSlot());
+    }
+
+    private static Outcome outcome(Run run, int row, long number) {
+        LongVector kind = value(run, row, StreamId.OUTCOMES, new LongVector());
+        if (!kind.isPresent(0)) {
+            return new Outcome.Unstated(number);
+        }
+        return switch ((int) kind.get(0)) {
+            case COMMITTED -> new Outcome.Committed(number);
+            case SKIPPED -> new Outcome.Skipped(number);
+            case OPENED -> new Outcome.Opened(number);
+            case REFUSED -> {
+                BytesVector reason = value(run, row, StreamId.REASONS, new BytesVector());
+                yield new Outcome.Refused(
+                        Objects.requireNonNull(Outcome.Cause.withStatus(number)),
+                        reason.isPresent(0) ? new String(reason.get(0), UTF_8) : null);
+            }
+            default -> throw new CorruptException(run.ref().id().objectName("*"), "a key has an unknown outcome");
+        };
+    }
+
+    private static <V extends Vector> V value(Run run, int row, StreamId stream, V into) {
+        Part part = run.part(run.partOf(row));
+        int block = part.blockOf(row);
+        int inBlock = row - part.blockFirstRow(block);
+        new BlockReader().read(part, stream, block, inBlock, inBlock + 1, into);
+        return into;
+    }
+}
