@@ -147,6 +147,18 @@ class FailoverTest extends Fakes {
     }
 
     @Test
+    void andOneThatHasLostItsStore() throws IOException {
+        FakeCoordinator cutOff = coordinator(request -> never());
+        cutOff.health =
+                FakeCoordinator.problem(ErrorCode.BUSY).replaceFirst("\r\n", "\r\nLedgerline-Store: unreachable\r\n");
+        FakeCoordinator sound = answering(version(1));
+
+        while (cutOff.received.isEmpty()) {
+            assertThat(table(cutOff, sound).checkpoint(true)).isEqualTo(1);
+        }
+    }
+
+    @Test
     void aCommitStuckAtAHealthyLookingCoordinatorIsServedByAnotherUnderTheSameKey() throws IOException {
         FakeCoordinator stuck = coordinator(request -> never());
         FakeCoordinator sound = answering(version(1));

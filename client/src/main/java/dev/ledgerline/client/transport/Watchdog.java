@@ -3,6 +3,7 @@ package dev.ledgerline.client.transport;
 import static dev.ledgerline.client.transport.Request.HEALTH;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.StoreHeader;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -26,8 +27,8 @@ import java.util.function.Consumer;
  * checkpoint or a large commit may rightly take minutes. Instead, one thread looks at all of them every tick:
  *
  * <ul>
- *   <li>A coordinator that has gone quiet is asked for {@code /health}. If that too goes unanswered, its requests are
- *       aborted and so retried elsewhere.
+ *   <li>A coordinator that has gone quiet is asked for {@code /health}. If that too goes unanswered, or says
+ *       that the store is out of reach, its requests are aborted and so retried elsewhere.
  *   <li>So is one that the next request will go to, while none is in flight. A writer that commits every few seconds
  *       thus leaves a frozen coordinator in between, and has a connection to the next.
  *   <li>A small request that is unanswered for unusually long is {@linkplain Hedging hedged}.
@@ -206,6 +207,10 @@ final class Watchdog implements AutoCloseable {
         try (Response reply = probe.run()) {
             if (showsFailure(reply)) {
                 markDown(endpoint);
+                if (StoreHeader.UNREACHABLE.equals(reply.header(StoreHeader.NAME))
+                        && endpoints.alternativeTo(Set.of(endpoint)) != null) {
+                    abortWaiting(endpoint, "it cannot reach its store");
+                }
             } else {
                 onAnswer.accept(endpoint.nowNanos() - probe.startedNanos() < PROBE_NANOS / 2);
             }
@@ -244,11 +249,13 @@ final class Watchdog implements AutoCloseable {
         if (now - endpoint.lastHeardNanos() > patienceWith(endpoint)) {
             markDown(endpoint);
             endpoint.closeIdle();
-            // The rest of a reply that nobody is waiting for may have arrived. If not, a later probe ends it.
-            endpoint.inFlight().stream()
-                    .filter(Attempt::isWaiting)
-                    .forEach(attempt -> attempt.abort("it stopped answering"));
+            abortWaiting(endpoint, "it stopped answering");
         }
+    }
+
+    /** The rest of a reply that nobody is waiting for may have arrived. If not, a later probe ends it. */
+    private static void abortWaiting(Endpoint endpoint, String reason) {
+        endpoint.inFlight().stream().filter(Attempt::isWaiting).forEach(attempt -> attempt.abort(reason));
     }
 
     private static void markDown(Endpoint endpoint) {

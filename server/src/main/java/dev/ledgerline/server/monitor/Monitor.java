@@ -1,6 +1,7 @@
 package dev.ledgerline.server.monitor;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.StoreHeader;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.http.Exchange;
@@ -109,6 +110,7 @@ public final class Monitor {
 
     private void sendHealth(Exchange exchange) {
         if (!ledger.canRead()) {
+            exchange.setHeader(StoreHeader.NAME, StoreHeader.UNREACHABLE);
             throw LedgerlineException.busy("This coordinator cannot reach its store. Use another one.");
         }
         exchange.sendJson(200, Map.of("status", "ok"));
