@@ -2,17 +2,14 @@ package dev.ledgerline.rows;
 
 import static dev.ledgerline.rows.Schemas.table;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.duck.Engine;
-import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.query.OutputFormat;
 import dev.ledgerline.rows.query.Query;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
@@ -29,9 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryTest {
     private static final List<String> SHAPES = List.of(
@@ -134,198 +129,6 @@ class QueryTest {
                         OutputFormat.JSON))
                 .startsWith("{\"box\":{\"seal\":\"U0VBTA==\",\"kg\":[\"NaN\",0.1],\"share\":0.50},\"pair\":[1,2],")
                 .endsWith("\"kinds\":[\"a,)\"]}\n");
-    }
-
-    @Test
-    void aRowOfOnlyNullsComesBackFromCsv() {
-        cluster.client.create("nulls", table("a long; b long"));
-
-        assertThat(cluster.append("nulls", print("SELECT NULL AS a, NULL AS b", OutputFormat.CSV))
-                        .rows())
-                .isOne();
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            1 | a long              | (1), (NULL), (2), (NULL)
-            2 | a string; b date    | (NULL, NULL), ('x', DATE '2026-12-01'), (NULL, NULL)
-            3 | a string; b string  | ('', ''), (' ', NULL), (NULL, ''), (chr(10), chr(9)), (chr(8195), NULL)
-            4 | a string; b string  | (concat('x', chr(13), chr(10)), chr(13)), ('a', 'b'), ('A', 'B_'), ('b', 'a'), ('a', 'a')
-            5 | a boolean           | (NULL), (true)
-            6 | a string; b boolean | ('a', NULL), (NULL, NULL), ('b', true)
-            """)
-    void rowsThatLookEmptyOrLikeTheHeaderComeBackFromCsv(int number, String columns, String values) {
-        String name = "alike" + number;
-        TableDefinition table = table(columns);
-        cluster.client.create(name, table);
-        String rows = "FROM (VALUES %s) v(%s)".formatted(values, Sql.names(table.schema()));
-
-        cluster.append(name, print(rows, OutputFormat.CSV));
-
-        assertThat(cluster.select("FROM " + name)).isEqualTo(Schemas.rows(model, rows));
-    }
-
-    @Test
-    void oneColumnWithOtherSeparatorsMakesTheSameTable() {
-        cluster.append("emails", print("FROM (VALUES ('a@x;b@x'), ('c@x;d@x')) v(email)", OutputFormat.CSV));
-
-        assertThat(cluster.select("SELECT email FROM emails")).containsExactly("(a@x;b@x,)", "(c@x;d@x,)");
-    }
-
-    @Test
-    void aRowOfOnlyNullTextsComesBackFromCsv() {
-        cluster.client.create("no_texts", table("a string; b string"));
-
-        assertThat(cluster.append("no_texts", print("SELECT NULL::VARCHAR a, NULL::VARCHAR b", OutputFormat.CSV))
-                        .rows())
-                .isOne();
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            a, b             | ('x', ''), (NULL, NULL), ('', ''), ('a', 'b'), (NULL, ''), (NULL, NULL) |
-            a, b             | (concat('x', chr(13), chr(10), chr(10)), chr(13)), (' y ', '"'), (NULL, NULL) |
-            "a,1", b, c      | ('a,1', 'b', 'c'), ('', '', ''), (NULL, NULL, NULL) |
-            a, "b""1", c     | ('a', 'b"1', 'c'), ('', NULL, ' ') |
-            "a""1", "b,2"    | ('', ''), ('x', '') |
-            "a;b"            | (''), ('x') |
-            "a""b"           | (''), ('x') |
-            a                | ('x'), (''), ('y,z'), (NULL) | query --format json
-            a                | ('1'), (NULL), ('2') | query --format json
-            "a,1", b         | ('a,1', 'b'), (NULL, NULL) | query --format json
-            "a,b"            | (NULL)           | query --format json
-            "a,1", b         | (NULL, NULL)     | query --format json
-            "a,1", b         | ('a,1', 'b')     | give it as JSON
-            "a,1", "b,2"     | ('a,1', 'b,2')   | give it as JSON
-            """)
-    void textsComeBackFromCsvOrAreRefused(String names, String values, String refusal) {
-        String name = "texts" + Integer.toHexString((names + values).hashCode());
-        String rows = "SELECT COLUMNS(*)::VARCHAR FROM (VALUES %s) v(%s)".formatted(values, names);
-        cluster.rows.append(name, List.of(AwkwardRows.saveParquet(model, rows + " LIMIT 0")), AppendOptions.DEFAULTS);
-        String printed = print(rows, OutputFormat.CSV);
-
-        if (refusal == null) {
-            cluster.append(name, printed);
-            assertThat(cluster.select("FROM " + name)).isEqualTo(Schemas.rows(model, rows));
-        } else {
-            assertThatThrownBy(() -> cluster.append(name, printed)).hasMessageContaining(refusal);
-        }
-    }
-
-    @Test
-    void onlyAHeaderAboveNullTextsIsMarkedAlsoAmongJoinedFiles() {
-        String plain = print("SELECT 'x' AS a, NULL::VARCHAR AS b", OutputFormat.CSV);
-        String marked = print("SELECT NULL::VARCHAR AS a, NULL::VARCHAR AS b", OutputFormat.CSV);
-        assertThat(plain + marked).isEqualTo("a,b\nx,\na,\"b\"\n,\n");
-        cluster.client.create("joined", table("a string; b string"));
-
-        cluster.append("joined", plain + ",\n" + marked + plain + ",\n");
-
-        assertThat(cluster.select("FROM joined")).containsExactlyInAnyOrder("(x, NULL)", "(x, NULL)", "(NULL, NULL)");
-    }
-
-    @Test
-    void aWriterThatQuotesEverythingMayStillLeaveEmptyLines() {
-        assertThat(cluster.append("quoted", "\"a\"\n\"x\"\n\n\"y\"\n\n").rows()).isEqualTo(2);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            "id"/1/2//
-            "id"//-1.5/2e3/
-            "day"/2026-12-01//2026-12-02/
-            "ok"/TRUE//FALSE/
-            "name"//"x"/"y"/
-            "id","Weight, kg"/1,5/"id","Weight, kg"/2,6/
-            "a,1","b,2"/1,5/"a,1","b,2"/2,6/
-            """)
-    void soMayAWriterThatQuotesOnlyNamesAndTextsAndItsFilesMayBeJoined(String lines) {
-        String name = "bare" + Integer.toHexString(lines.hashCode());
-        for (int i = 0; i < 2; i++) {
-            assertThat(cluster.append(name, lines.replace('/', '\n')).rows()).isEqualTo(2);
-        }
-    }
-
-    @Test
-    void aMarkedHeaderKeepsRowsOfBlankTextsForColumnsOfOtherTypesToo() {
-        cluster.client.create("noted", table("note string; day date"));
-        String rows = "FROM (VALUES ('a', '2026-01-01'), ('', NULL), (NULL, NULL)) v(note, day)";
-
-        cluster.append("noted", print(rows, OutputFormat.CSV));
-
-        assertThat(cluster.select("FROM noted WHERE note = ''")).hasSize(1);
-    }
-
-    @Test
-    void aNullAmongTextsIsNotSkippedForANewTable() {
-        String printed = print("FROM (VALUES ('1'), (NULL), ('007')) v(a)", OutputFormat.CSV);
-
-        assertThatThrownBy(() -> cluster.append("codes", printed)).hasMessageContainingAll("line 3", "--format json");
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            a        | ('1'), (NULL), ('2')
-            a        | (NULL), (NULL), ('2026-12-01'), ('2026-12-02')
-            a        | ('true'), (NULL)
-            "a,1", b | (NULL, '1'), ('2', '3'), (NULL, NULL)
-            """)
-    void norIsOneAmongTextsThatLookLikeOtherValues(String names, String values) {
-        String name = "lookalike" + Integer.toHexString(values.hashCode());
-        String printed = print("FROM (VALUES %s) v(%s)".formatted(values, names), OutputFormat.CSV);
-
-        assertThatThrownBy(() -> cluster.append(name, printed)).hasMessageContaining("--format json");
-    }
-
-    @Test
-    void norIsOneForColumnsOfNumbers() {
-        cluster.client.create("numbers", table("a long; b long"));
-        String rows = "FROM (VALUES ('1', '2'), (NULL, NULL)) v(a, b)";
-
-        assertThatThrownBy(() -> cluster.append("numbers", print("SELECT a " + rows, OutputFormat.CSV)))
-                .hasMessageContaining("--format json");
-    }
-
-    @Test
-    @KnownBug("csv-row-of-nulls-is-skipped")
-    void aRowOfNullTextsReachesColumnsOfNumbers() {
-        cluster.client.create("pairs", table("a long; b long"));
-        String printed = print("FROM (VALUES ('1', '2'), (NULL, NULL)) v(a, b)", OutputFormat.CSV);
-
-        assertThat(cluster.append("pairs", printed).rows()).isEqualTo(2);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            kg double             | "kg"~"1,250.5"~~
-            kg double             | "kg"~.5~~
-            day date              | "day"~2026/01/05~~
-            port string; day date | port,"day"~Hull,2026-01-05~,~
-            """)
-    void anotherWritersEmptyRowsAreSkippedForColumnsOfOtherTypes(String columns, String lines) {
-        String name = "typed" + Integer.toHexString(lines.hashCode());
-        cluster.client.create(name, table(columns));
-
-        assertThat(cluster.append(name, lines.replace('~', '\n')).rows()).isEqualTo(1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"\"id\"/1//2//", "\"id\"/\"1\"//\"2\"//"})
-    void anotherWritersNumbersMayHaveBlankLinesForAnyColumn(String lines) {
-        for (String type : List.of("string", "long")) {
-            String name = type + lines.length();
-            cluster.client.create(name, table("id " + type));
-
-            assertThat(cluster.append(name, lines.replace('/', '\n')).rows()).isEqualTo(2);
-        }
-    }
-
-    @Test
-    @KnownBug("quoted-header-above-bare-numbers")
-    void soMayASingleQuotedNumber() {
-        cluster.client.create("single", table("id long"));
-
-        assertThatCode(() -> cluster.append("single", "\"id\"\n\"1\"\n\n")).doesNotThrowAnyException();
     }
 
     @Test

@@ -1,11 +1,12 @@
 package dev.ledgerline.rows.command;
 
+import dev.ledgerline.rows.source.CsvOptions;
 import dev.ledgerline.rows.source.TextOptions;
 import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Mixed into the commands that read CSV and JSON. */
+/** Mixed into the commands that read input files. */
 final class TextFlags {
     @Option(
             names = "--encoding",
@@ -16,7 +17,8 @@ final class TextFlags {
     @Option(
             names = "--date-format",
             paramLabel = "PATTERN",
-            description = "For dates that could be read two ways, such as dd/MM/yyyy. A time of day may follow.")
+            description = "For dates that could be read two ways, such as dd/MM/yyyy. A time of day may follow."
+                    + " For counts since 1970: epoch-seconds, epoch-millis, epoch-micros or epoch-nanos.")
     private @Nullable String dateFormat;
 
     @Option(names = "--decimal-comma", description = "Read 1,234 as a little over one, and 1.234 as over a thousand.")
@@ -31,7 +33,33 @@ final class TextFlags {
     @Option(names = "--null", paramLabel = "TEXT", description = "A word that stands for a missing value, such as NA.")
     private @Nullable String nullText;
 
+    @Option(
+            names = "--quotes",
+            paramLabel = "STYLE",
+            description =
+                    "How CSV writes a quotation mark: doubled (RFC 4180), backslash (Spark), or none if marks are text.")
+    private CsvOptions.Quotes quotes = CsvOptions.DEFAULTS.quotes();
+
+    @Option(
+            names = "--empty-rows",
+            paramLabel = "ACTION",
+            description = "For CSV rows without a value: skip them, or keep them as rows of nulls.")
+    private CsvOptions.Doubtful emptyRows = CsvOptions.DEFAULTS.emptyRows();
+
+    @Option(
+            names = "--repeated-headers",
+            paramLabel = "ACTION",
+            description = "For CSV rows that read like the header and could be data: skip or keep them.")
+    private CsvOptions.Doubtful repeatedHeaders = CsvOptions.DEFAULTS.repeatedHeaders();
+
+    @Option(
+            names = "--stored-types",
+            description = "Read Parquet's durations and extension types as the bare numbers or bytes that they store.")
+    private boolean storedTypes;
+
     TextOptions options() {
-        return new TextOptions(encoding, dateFormat, decimalComma, nullText, decimalPoint, zeroPadded);
+        CsvOptions csv = new CsvOptions(quotes, emptyRows, repeatedHeaders);
+        return new TextOptions(
+                encoding, dateFormat, decimalComma, nullText, decimalPoint, zeroPadded, csv, storedTypes);
     }
 }

@@ -46,10 +46,8 @@ final class ResultText {
 
         /** @param needsQuotes a condition on the text */
         String asCsv(String text, String needsQuotes) {
-            return isNumber()
-                    ? type.asPortable(text)
-                    : "CASE WHEN %2$s THEN '\"' || replace(%1$s, '\"', '\"\"') || '\"' ELSE %1$s END"
-                            .formatted(text, needsQuotes);
+            return "CASE WHEN %2$s THEN '\"' || replace(%1$s, '\"', '\"\"') || '\"' ELSE %1$s END"
+                    .formatted(type.asPortable(text), needsQuotes);
         }
     }
 
@@ -101,30 +99,15 @@ final class ResultText {
     /** Only the header can tell a row of null texts from an empty one, so the rows wait until one comes, or none. */
     private void printUpToNulls(ResultSet rows) throws SQLException, IOException {
         Path waiting = scratch.newPath();
-        long leadingNulls = 0;
-        String first = null;
         boolean hasNulls = false;
         try (Writer lines = Files.newBufferedWriter(waiting)) {
-            while ((!hasNulls || first == null) && rows.next()) {
+            while (!hasNulls && rows.next()) {
                 String line = rows.getString(1);
-                hasNulls |= isOfNulls(line);
-                if (first != null) {
-                    lines.append(line).append('\n');
-                } else if (isOfNulls(line)) {
-                    leadingNulls++;
-                } else {
-                    first = line;
-                }
+                hasNulls = isOfNulls(line);
+                lines.append(line).append('\n');
             }
         }
         out.append(csv.header(hasNulls)).append('\n');
-        String nulls = nullsAsCsv() + '\n';
-        for (long i = 0; i < leadingNulls; i++) {
-            out.append(nulls);
-        }
-        if (first != null) {
-            out.append(csv.asFirstLine(first, hasNulls)).append('\n');
-        }
         try (Reader lines = Files.newBufferedReader(waiting)) {
             lines.transferTo(out);
         }
@@ -139,7 +122,7 @@ final class ResultText {
         return columns.stream().allMatch(column -> column.type().isText());
     }
 
-    /** Bare commas are a spreadsheet's empty row. A pair of quotes tells this one apart, where it can mean only null. */
+    /** Bare commas may be a spreadsheet's empty row. A pair of quotes tells this one apart, where it can mean only null. */
     private String nullsAsCsv() {
         StringBuilder line = new StringBuilder(",".repeat(columns.size() - 1));
         IntStream.range(0, columns.size())
@@ -150,8 +133,9 @@ final class ResultText {
     }
 
     private String field(Column column, String text) {
-        String needsQuotes = "regexp_matches(%s, %s)".formatted(text, Sql.text(csv.needsQuotes()));
-        boolean maySetApart = text.equals("#" + (csv.fieldSetApart() + 1)) && columns.size() > 1 && isAllText();
+        String needsQuotes =
+                column.isNumber() ? "false" : "regexp_matches(%s, %s)".formatted(text, Sql.text(csv.needsQuotes()));
+        boolean maySetApart = text.equals("#" + (csv.cellSetApart() + 1));
         return column.asCsv(text, maySetApart ? needsQuotes + " OR " + holdsOnlyNames() : needsQuotes);
     }
 
@@ -159,11 +143,14 @@ final class ResultText {
     private String holdsOnlyNames() {
         UnaryOperator<String> bare = text -> "lower(replace(replace(" + text + ", ' ', ''), '_', ''))";
         String names = Sql.list(columns, column -> bare.apply(Sql.text(column.name())));
-        return "CASE WHEN %1$s IN (%2$s) THEN list_has_all([%2$s], [%3$s]) ELSE false END"
+        return "CASE WHEN %1$s IN (%2$s) THEN list_sort([%2$s]) = list_sort([%3$s]) ELSE false END"
                 .formatted(
-                        bare.apply("#1"),
+                        bare.apply(columns.get(0).type().asPortable("#1")),
                         names,
-                        each(", ", (column, text) -> bare.apply("coalesce(" + text + ", '')")));
+                        each(
+                                ", ",
+                                (column, text) ->
+                                        bare.apply("coalesce(" + column.type().asPortable(text) + ", '')")));
     }
 
     private String each(String separator, BiFunction<Column, String, String> expression) {

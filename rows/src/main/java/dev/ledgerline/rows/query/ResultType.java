@@ -23,7 +23,7 @@ record ResultType(String name) {
 
     /** Whether a value may be spelled as no text at all, or as any word. */
     boolean isText() {
-        return !isNumber() && !name.matches("(?s)\"?NULL\"?|BOOLEAN|DATE|TIME.*|(STRUCT|MAP)\\(.*|.*]");
+        return !isNumber() && !name.matches("(?s)BOOLEAN|DATE|TIMESTAMP.*|(STRUCT|MAP)\\(.*|.*]");
     }
 
     private boolean isFloating() {

@@ -1,33 +1,29 @@
 package dev.ledgerline.rows.source;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.dataformat.csv.CsvFactory;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
-import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.rows.source.CsvOptions.Doubtful;
+import dev.ledgerline.rows.source.CsvOptions.Quotes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Separated values under a header. An empty field is a missing value. */
+/**
+ * Separated values under a header. An empty field is a missing value. Below the header, a line is skipped only if it
+ * cannot be a row of the table, or an option says so.
+ */
 final class CsvFile extends TextFile {
     private static final int SAMPLE_ROWS = 50;
     private static final int UNNAMED = -1;
-
-    private static final CsvFactory FORMAT = CsvFactory.builder()
-            .enable(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL)
-            .build();
-    private static final CsvFactory TRIMMING =
-            FORMAT.rebuild().enable(CsvParser.Feature.TRIM_SPACES).build();
+    private static final Pattern INDENT = Pattern.compile("[\r\n]\t+");
 
     private final Function<String, Optional<Field>> find;
     private @Nullable CsvLayout layout;
@@ -47,76 +43,34 @@ final class CsvFile extends TextFile {
 
     @Override
     void readRows(Cells cells) throws IOException {
-        CsvLayout layout = layout();
         line = 1;
-        List<@Nullable String> row = new ArrayList<>();
-        try (JsonParser parser = open(layout.separator(), true, layout.isPadded());
-                RawLines raw = new RawLines(open(layout.separator(), false, false), layout.separator())) {
-            CsvHeader header = new CsvHeader(layout.header(), find, options);
-            titleRows = 0;
-            skippedRows = 0;
-            int loneTitles = 0;
-            for (int above = 0; above < layout.headerRow(); above++) {
-                nextRow(parser, row);
-                header.requireTitle(row);
-                titleRows += CsvLayout.filled(row) > 0 ? 1 : 0;
-                loneTitles += row.size() == 1 ? (int) CsvLayout.filled(row) : 0;
-            }
-            mayBeOneColumn = titleRows > 0 && loneTitles == titleRows;
-            nextRow(parser, row);
-            List<@Nullable String> names = new ArrayList<>(row);
-            int[] columns = columns(names, cells);
-            boolean hasNoQuotes = raw.at(line).stream().noneMatch(CsvFile::isQuoted);
-            QueryMarks marks = new QueryMarks(names, line, raw, header);
-            StrayQuotes quotes = new StrayQuotes(layout.separator(), names.size(), !hasNoQuotes, raw);
-            boolean isHeaderBare = hasNoQuotes || marks.explainHeader();
-            // A writer that quotes everything quotes missing values too.
-            Cells.Blank blank = !isHeaderBare && quotesItsHeader(layout) ? Cells.Blank.NULL : Cells.Blank.EMPTY;
-            while (nextRow(parser, row)) {
-                boolean isEmpty = isEmpty(row, columns.length) || (!header.mayBeAllText() && isBareSpaces(row, raw));
-                boolean isData = isEmpty
-                        ? marks.isOfNulls(row, line) || (isHeaderBare && hasQuotedBlank(row, columns.length, raw))
-                        : (header.mayBeRepeatedBy(row) && marks.isSetApart(row, line))
-                                || !header.isRepeatedBy(row, names);
-                if (isData) {
-                    marks.seeData(row, line);
-                    quotes.see(row, line);
-                    pass(row, columns, blank, cells);
-                } else if (row.size() > 1 || columns.length == 1) {
-                    skippedRows++;
-                    if (!isEmpty) {
-                        marks.seeHeader(row, line);
-                    }
-                }
-            }
-            refuse(marks.standingDoubt());
-            refuse(quotes.standingDoubt());
+        try (CsvReader rows = open(separator(), layout().isPadded())) {
+            skipTitles(rows);
+            next(rows);
+            new Body(rows, cells).read();
         }
     }
 
-    private void refuse(@Nullable Doubt doubt) {
-        if (doubt != null) {
-            line = doubt.line();
-            throw doubt.refusal();
+    private void skipTitles(CsvReader rows) throws IOException {
+        CsvHeader header = new CsvHeader(layout().header(), find, options);
+        titleRows = 0;
+        int loneTitles = 0;
+        for (int above = 0; above < layout().headerRow(); above++) {
+            next(rows);
+            List<@Nullable String> row = rows.cells();
+            header.requireTitle(row);
+            titleRows += CsvLayout.filled(row) > 0 ? 1 : 0;
+            loneTitles += row.size() == 1 ? (int) CsvLayout.filled(row) : 0;
         }
+        mayBeOneColumn = titleRows > 0 && loneTitles == titleRows;
     }
 
-    /** Under a single name, such a line would be a value only as text. */
-    private boolean isBareSpaces(List<@Nullable String> row, RawLines raw) throws IOException {
-        return row.size() == 1
-                && CsvLayout.filled(row) == 0
-                && raw.textOf(line, row).isBlank();
-    }
-
-    /** A spreadsheet quotes nothing in its empty rows, unless it quotes its header too. */
-    private boolean hasQuotedBlank(List<@Nullable String> row, int width, RawLines raw) throws IOException {
-        return row.size() == width
-                && row.stream().anyMatch(Objects::nonNull)
-                && raw.textOf(line, row).contains("\"");
-    }
-
-    private static boolean isQuoted(String rawField) {
-        return rawField.strip().startsWith("\"");
+    private boolean next(CsvReader rows) throws IOException {
+        try {
+            return rows.next();
+        } finally {
+            line = Math.max(1, rows.line());
+        }
     }
 
     @Override
@@ -126,108 +80,209 @@ final class CsvFile extends TextFile {
 
     private CsvLayout layout() {
         if (layout == null) {
-            layout = findLayout();
+            List<CsvLayout> layouts = new ArrayList<>();
+            for (char separator : CsvLayout.SEPARATORS.toCharArray()) {
+                layouts.add(CsvLayout.of(
+                        separator, sample(separator), name -> find.apply(name).isPresent()));
+            }
+            layout = Collections.max(layouts, CsvLayout.PLAUSIBILITY);
         }
         return layout;
     }
 
-    private CsvLayout findLayout() {
-        List<CsvLayout> layouts = new ArrayList<>();
-        for (char separator : CsvLayout.SEPARATORS.toCharArray()) {
-            layouts.add(CsvLayout.of(separator, sample(separator, true, SAMPLE_ROWS), name -> find.apply(name)
-                    .isPresent()));
-        }
-        return Collections.max(layouts, CsvLayout.PLAUSIBILITY);
-    }
-
-    private List<List<@Nullable String>> sample(char separator, boolean quoting, int rows) {
+    private List<List<@Nullable String>> sample(char separator) {
         List<List<@Nullable String>> sample = new ArrayList<>();
-        try (JsonParser parser = open(separator, quoting, false)) {
-            List<@Nullable String> row = new ArrayList<>();
-            while (sample.size() < rows && nextRow(parser, row)) {
-                sample.add(new ArrayList<>(row));
+        try (CsvReader rows = open(separator, false)) {
+            while (sample.size() < SAMPLE_ROWS && rows.next()) {
+                List<@Nullable String> row = new ArrayList<>(rows.cells());
+                // Spaces inside quotes are no padding.
+                rows.quoted().stream()
+                        .forEach(i -> row.set(i, String.valueOf(row.get(i)).strip()));
+                sample.add(row);
             }
-        } catch (IOException e) {
+        } catch (IOException | BadValue e) {
             // Either the separator is wrong, or reading the whole file will report this fault with its line.
         }
         return sample;
     }
 
-    private boolean quotesItsHeader(CsvLayout layout) {
-        List<List<@Nullable String>> raw = sample(layout.separator(), false, layout.headerRow() + 1);
-        return raw.size() > layout.headerRow()
-                && raw.get(layout.headerRow()).stream().allMatch(name -> name != null && isQuoted(name));
+    private CsvReader open(char separator, boolean trims) throws IOException {
+        return new CsvReader(text(), separator, options.csv().quotes(), trims);
     }
 
-    private JsonParser open(char separator, boolean quoting, boolean trimming) throws IOException {
-        CsvParser parser = (CsvParser) open(trimming ? TRIMMING : FORMAT);
-        CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(separator);
-        parser.setSchema(quoting ? schema : schema.withoutQuoteChar());
-        return parser;
-    }
+    /** One reading of the rows under the header. */
+    private final class Body {
+        private final CsvReader rows;
+        private final Cells cells;
+        private final CsvHeader header;
+        private final CsvSpelling spelling;
+        private final int[] columns;
+        private final boolean mayBeQuerys;
+        private final Doubtful emptyRows;
 
-    private boolean nextRow(JsonParser parser, List<@Nullable String> row) throws IOException {
-        row.clear();
-        if (parser.nextToken() == null) {
-            return false;
-        }
-        line = parser.currentLocation().getLineNr();
-        for (JsonToken token = parser.nextToken(); token != JsonToken.END_ARRAY; token = parser.nextToken()) {
-            row.add(token == JsonToken.VALUE_NULL ? null : parser.getText());
-        }
-        return true;
-    }
+        /** What {@code ""} stands for. A writer that quotes everything quotes missing values too. */
+        private final Cells.Blank quotedBlank;
 
-    private static int[] columns(List<@Nullable String> header, Cells cells) {
-        if (CsvLayout.filled(header) == 0) {
-            throw new BadValue("there is no header. The first row must name the columns.");
-        }
-        Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        int[] columns = new int[header.size()];
-        for (int i = 0; i < columns.length; i++) {
-            String field = header.get(i);
-            String name = field == null ? "" : field.strip();
-            if (!name.isEmpty() && !seen.add(name)) {
-                throw new BadValue("the header names the column '" + name + "' twice.");
-            }
-            columns[i] = name.isEmpty() ? UNNAMED : cells.column(name);
-        }
-        return columns;
-    }
+        /** The first of the blank lines under a single name that no row has followed yet, or 0. */
+        private long blankLine;
 
-    private static boolean isEmpty(List<@Nullable String> row, int width) {
-        if (width == 1 && row.size() == 1) {
-            return row.get(0) == null;
+        /** @param rows at the header */
+        Body(CsvReader rows, Cells cells) throws IOException {
+            this.rows = rows;
+            this.cells = cells;
+            List<@Nullable String> names = new ArrayList<>(rows.cells());
+            columns = columns(names);
+            header = new CsvHeader(names, find, options);
+            spelling = new CsvSpelling(names);
+            BitSet quoted = rows.quoted();
+            boolean quotesAllNames = quoted.cardinality() == names.size();
+            boolean isAboveNulls = separator() == ','
+                    && line == 1
+                    && quoted.equals(spelling.quotedNames(true))
+                    && (!quotesAllNames || hasNoNeedlessQuotes());
+            mayBeQuerys = isAboveNulls || quoted.equals(spelling.quotedNames(false));
+            quotedBlank = quotesAllNames && !mayBeQuerys ? Cells.Blank.NULL : Cells.Blank.EMPTY;
+            Doubtful chosen = options.csv().emptyRows();
+            emptyRows = chosen != Doubtful.REFUSE
+                    ? chosen
+                    : isAboveNulls ? Doubtful.KEEP : header.requiresValue() ? Doubtful.SKIP : chosen;
         }
-        for (String field : row) {
-            if (field != null && !field.isBlank()) {
+
+        /** Tells {@code query} from a writer that quotes everything, where their headers are alike. */
+        private boolean hasNoNeedlessQuotes() throws IOException {
+            try (CsvReader ahead = open(',', false)) {
+                ahead.next();
+                while (ahead.next()) {
+                    if (!spelling.spells(ahead.cells(), ahead.quoted(), header.isLike(ahead.cells()))) {
+                        return false;
+                    }
+                }
+                return true;
+            } catch (BadValue reportedWithItsLineLater) {
                 return false;
             }
         }
-        return true;
-    }
 
-    private void pass(List<@Nullable String> row, int[] columns, Cells.Blank blank, Cells cells) {
-        for (int i = 0; i < Math.max(row.size(), columns.length); i++) {
-            int column = i < columns.length ? columns[i] : UNNAMED;
-            if (i >= row.size() && column != UNNAMED) {
-                throw new BadValue("the row has %d fields and the header %d. Is the file cut short?"
-                        .formatted(row.size(), columns.length));
-            }
-            String field = i < row.size() ? row.get(i) : null;
-            if (field == null || field.equals(options.nullText())) {
-                if (column != UNNAMED) {
-                    cells.value(column, Cells.Blank.NULL);
+        void read() throws IOException {
+            skippedRows = 0;
+            while (next(rows)) {
+                List<@Nullable String> row = rows.cells();
+                if (isEmpty(row) ? keepsEmpty(row) : isData(row)) {
+                    if (blankLine > 0) {
+                        line = blankLine;
+                        throw mayBeNulls();
+                    }
+                    pass(row);
+                } else if (row.size() > 1 || columns.length == 1) {
+                    skippedRows++;
                 }
-            } else if (column != UNNAMED) {
-                cells.value(column, field.isEmpty() ? blank : field);
-            } else if (!field.isBlank()) {
-                throw BadValue.of(
-                        field,
-                        "in field %d has no name in the header. Name the column, or quote a value that holds the separator."
-                                .formatted(i + 1));
             }
         }
-        cells.endRow();
+
+        private boolean isEmpty(List<@Nullable String> row) {
+            boolean quotesShowValue =
+                    row.size() >= header.width() && (quotedBlank == Cells.Blank.EMPTY || row.size() == 1);
+            if (quotesShowValue && !rows.quoted().isEmpty()) {
+                return false;
+            }
+            for (String cell : row) {
+                if (cell != null && (!cell.isBlank() || (columns.length == 1 && header.mayBeAllText()))) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private boolean keepsEmpty(List<@Nullable String> row) {
+            if (row.size() < header.width()) {
+                return false;
+            }
+            if (emptyRows == Doubtful.REFUSE) {
+                if (row.size() > 1) {
+                    throw mayBeNulls();
+                }
+                // Blank lines at the end of a file are no rows, however many columns it has.
+                blankLine = blankLine > 0 ? blankLine : line;
+            }
+            return emptyRows == Doubtful.KEEP;
+        }
+
+        private BadValue mayBeNulls() {
+            return new BadValue("this row has no value. Pass --empty-rows skip if such rows are only padding, as"
+                    + " spreadsheets save them, or --empty-rows keep if they are rows of nulls.");
+        }
+
+        private boolean isData(List<@Nullable String> row) {
+            if (rows.spansLines() && options.csv().quotes() == Quotes.AUTO) {
+                requireNoEnclosedRows(row);
+            }
+            if (!header.isLike(row) && !rows.startsWithMark()) {
+                return true;
+            }
+            Doubtful chosen = options.csv().repeatedHeaders();
+            boolean isSetApart = chosen == Doubtful.REFUSE && mayBeQuerys && spelling.spells(row, rows.quoted(), true);
+            return !header.isRepeatedBy(row, rows.startsWithMark(), isSetApart ? Doubtful.KEEP : chosen);
+        }
+
+        /** Many writers of tabs and bars quote nothing, so two stray marks would make one cell of all between them. */
+        private void requireNoEnclosedRows(List<@Nullable String> row) {
+            char separator = separator();
+            for (String cell : row) {
+                if ((separator == '\t' || separator == '|')
+                        && cell != null
+                        && (cell.contains("\n") || cell.contains("\r"))
+                        && cell.chars().filter(letter -> letter == separator).count() >= row.size() - 1
+                        && INDENT.matcher(cell).replaceAll("").indexOf(separator) >= 0) {
+                    throw new BadValue("a cell opens with a quotation mark that closes on a later line, and seems to"
+                            + " hold other rows. Pass --quotes none if the marks are text, or --quotes doubled if"
+                            + " they enclose one cell.");
+                }
+            }
+        }
+
+        private int[] columns(List<@Nullable String> names) {
+            if (CsvLayout.filled(names) == 0) {
+                throw new BadValue("there is no header. The first row must name the columns.");
+            }
+            Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+            int[] numbers = new int[names.size()];
+            for (int i = 0; i < numbers.length; i++) {
+                String field = names.get(i);
+                String name = field == null ? "" : field.strip();
+                if (name.indexOf('\0') >= 0) {
+                    throw new BadValue("the header has zero bytes. If the file is text, name its encoding, as in"
+                            + " --encoding utf-16le.");
+                }
+                if (!name.isEmpty() && !seen.add(name)) {
+                    throw new BadValue("the header names the column '" + name + "' twice.");
+                }
+                numbers[i] = name.isEmpty() ? UNNAMED : cells.column(name);
+            }
+            return numbers;
+        }
+
+        private void pass(List<@Nullable String> row) {
+            for (int i = 0; i < Math.max(row.size(), columns.length); i++) {
+                int column = i < columns.length ? columns[i] : UNNAMED;
+                if (i >= row.size() && column != UNNAMED) {
+                    throw new BadValue("the row has %d fields and the header %d. Is the file cut short?"
+                            .formatted(row.size(), columns.length));
+                }
+                String field = i < row.size() ? row.get(i) : null;
+                if (field == null || field.equals(options.nullText())) {
+                    if (column != UNNAMED) {
+                        cells.value(column, Cells.Blank.NULL);
+                    }
+                } else if (column != UNNAMED) {
+                    cells.value(column, field.isEmpty() ? quotedBlank : field);
+                } else if (!field.isBlank()) {
+                    throw BadValue.of(
+                            field,
+                            "in field %d has no name in the header. Name the column, or quote a value that holds the separator."
+                                    .formatted(i + 1));
+                }
+            }
+            cells.endRow();
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.ledgerline.rows.source;
 
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.rows.source.CsvOptions.Doubtful;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the rows of a CSV file that are no data, which are titles and repeats of its header. Refuses those in doubt. */
 final class CsvHeader {
-    private static final String MARK = "\uFEFF";
-
     /** More lines of text than this in a column of text are more likely its values. */
     private static final int MOST_LONE_TITLES = 4;
 
@@ -70,41 +69,46 @@ final class CsvHeader {
         return filled > 1 || named == 1 || ++loneTitles > MOST_LONE_TITLES;
     }
 
-    /** A quick test that nearly all data fails. */
-    boolean mayBeRepeatedBy(List<@Nullable String> row) {
-        return nameSet.contains(nameOf(row.get(0))) && nameSet.containsAll(namesIn(row));
+    /** How many cells a row needs to reach the last name. */
+    int width() {
+        return names.size();
+    }
+
+    /** Whether a row holds nothing but the names, in any order and spelling. */
+    boolean isLike(List<@Nullable String> row) {
+        return nameSet.contains(nameOf(row.get(0))) && nameSet.equals(new HashSet<>(namesIn(row)));
     }
 
     /**
-     * Whether a row repeats the header, as in files that were joined end to end. Each of those may have its mark.
+     * Whether a row repeats the header, as in files that were joined end to end.
      *
-     * @param header as the parser of the row read it
+     * @param row one that {@link #isLike} the header, or follows a byte order mark
+     * @param ifInDoubt what becomes of it if the columns could hold it as values
      */
-    boolean isRepeatedBy(List<@Nullable String> row, List<@Nullable String> header) {
-        String first = row.get(0);
-        boolean marked = first != null && first.startsWith(MARK);
-        if (!marked && !nameSet.contains(nameOf(first))) {
+    boolean isRepeatedBy(List<@Nullable String> row, boolean followsMark, Doubtful ifInDoubt) {
+        boolean mayBeData = !followsMark && mayBeValues(row);
+        if (mayBeData && ifInDoubt == Doubtful.KEEP) {
             return false;
         }
-        List<String> others = namesIn(row);
-        if (others.equals(names)) {
-            if (!marked && (row.equals(header) ? named == 1 && isText(0) : mayBeValues(row))) {
-                throw mayBeValue();
-            }
-            return true;
+        if (!namesIn(row).equals(names)) {
+            throw new BadValue(
+                    isLike(row)
+                            ? "this row is the header in another order. Give the rows under it a file of their own."
+                                    + (mayBeData ? " If it is data, pass --repeated-headers keep." : "")
+                            : "this row starts with a byte order mark, as another file does, but is not the header."
+                                    + " Give each file separately.");
         }
-        if (others.size() == names.size() && nameSet.equals(new HashSet<>(others))) {
-            throw new BadValue("this row is the header in another order. Give the rows under it a file of their own.");
+        // A new table's types are chosen without the row. The next reading knows them, and judges it.
+        if (mayBeData && ifInDoubt == Doubtful.REFUSE && columns.stream().anyMatch(Optional::isPresent)) {
+            throw new BadValue("this row may be a value or a repeat of the header. Pass --repeated-headers skip if"
+                    + " files were joined, or --repeated-headers keep if it is data.");
         }
-        if (marked) {
-            throw new BadValue("this row starts with a byte order mark, as another file does, but is not the header."
-                    + " Give each file separately.");
-        }
-        return false;
+        return true;
     }
 
-    static BadValue mayBeValue() {
-        return new BadValue("this row may be a value or a repeat of the header. Remove it, or give it as JSON.");
+    /** Whether a row of nulls could not be stored. */
+    boolean requiresValue() {
+        return columns.stream().flatMap(Optional::stream).anyMatch(column -> !column.nullable());
     }
 
     /** Whether no column is known to have a type without an empty value. */
@@ -115,7 +119,7 @@ final class CsvHeader {
     }
 
     private boolean mayBeValues(List<@Nullable String> row) {
-        for (int i = 0; i < names.size(); i++) {
+        for (int i = 0; i < Math.min(names.size(), row.size()); i++) {
             String cell = row.get(i);
             if (cell != null && columns.get(i).isPresent() && !fits(cell, i)) {
                 return false;
@@ -154,12 +158,7 @@ final class CsvHeader {
         return names;
     }
 
-    /** The parser leaves a field its quotes if a mark comes before them. */
     private static String nameOf(@Nullable String field) {
-        if (field == null) {
-            return "";
-        }
-        String name = field.startsWith(MARK) ? field.substring(1).replace("\"", "") : field;
-        return Source.withoutGaps(name).toLowerCase(Locale.ROOT);
+        return field == null ? "" : Source.withoutGaps(field).toLowerCase(Locale.ROOT);
     }
 }

@@ -76,7 +76,8 @@ final class DatePattern {
             throw new LedgerlineException(
                     ErrorCode.BAD_REQUEST,
                     "--date-format " + pattern + " does not describe a date. Letter case matters: dd is the day,"
-                            + " MM the month, yyyy the year, HH the hour and mm the minute, as in dd/MM/yyyy.",
+                            + " MM the month, yyyy the year, HH the hour and mm the minute, as in dd/MM/yyyy."
+                            + " Counts since 1970 are epoch-seconds, epoch-millis, epoch-micros or epoch-nanos.",
                     e);
         }
     }

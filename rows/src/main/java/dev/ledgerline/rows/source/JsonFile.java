@@ -45,7 +45,7 @@ final class JsonFile extends TextFile {
 
     @Override
     void readRows(Cells cells) throws IOException {
-        try (JsonParser parser = open(FORMAT)) {
+        try (JsonParser parser = FORMAT.createParser(text())) {
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 line = parser.currentTokenLocation().getLineNr();
                 if (token == JsonToken.START_OBJECT) {

@@ -7,16 +7,11 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.parquet.ParquetGroup;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -33,12 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param absences what each file lacks
  */
 public record Source(String select, List<Field> columns, Absences absences) {
-    private enum Format {
-        PARQUET,
-        JSON,
-        CSV
-    }
-
     /** Reads new rows. A file that lacks a partition column is refused, so that no row loses its value silently. */
     public static Source read(Engine engine, TableDefinition table, List<Path> files, TextOptions options) {
         return read(engine, table, files, options, null);
@@ -55,8 +44,8 @@ public record Source(String select, List<Field> columns, Absences absences) {
         List<Path> parquet = new ArrayList<>();
         List<TextFile> text = new ArrayList<>();
         for (Path file : files) {
-            Format format = formatOf(file);
-            if (format == Format.PARQUET) {
+            FileFormat format = FileFormat.of(file);
+            if (format == FileFormat.PARQUET) {
                 parquet.add(file);
             } else {
                 text.add(textFile(file, format, options, name -> find(table, name)));
@@ -103,12 +92,12 @@ public record Source(String select, List<Field> columns, Absences absences) {
         Map<String, DataType> chosen = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         chosen.putAll(types);
         Path file = files.get(0);
-        List<Field> columns = formatOf(file) == Format.PARQUET
+        List<Field> columns = FileFormat.of(file) == FileFormat.PARQUET
                 ? ParquetLoader.columnsOf(engine, file, chosen)
                 : SchemaGuess.of(
                         files.stream()
-                                .filter(text -> formatOf(text) != Format.PARQUET)
-                                .map(text -> textFile(text, formatOf(text), options, name -> Optional.empty()))
+                                .filter(text -> FileFormat.of(text) != FileFormat.PARQUET)
+                                .map(text -> textFile(text, FileFormat.of(text), options, name -> Optional.empty()))
                                 .toList(),
                         chosen);
         if (columns.isEmpty()) {
@@ -119,7 +108,7 @@ public record Source(String select, List<Field> columns, Absences absences) {
 
     /** The columns of a Parquet file. A text file has none. */
     public static List<Field> storedColumns(Engine engine, Path file) {
-        return formatOf(file) == Format.PARQUET
+        return FileFormat.of(file) == FileFormat.PARQUET
                 ? ParquetLoader.open(engine, List.of(file)).get(0).schema().fields()
                 : List.of();
     }
@@ -161,31 +150,7 @@ public record Source(String select, List<Field> columns, Absences absences) {
     }
 
     private static TextFile textFile(
-            Path file, Format format, TextOptions options, Function<String, Optional<Field>> find) {
-        return format == Format.JSON ? new JsonFile(file, options) : new CsvFile(file, options, find);
-    }
-
-    private static Format formatOf(Path file) {
-        if (!Files.isRegularFile(file)) {
-            throw LedgerlineException.badRequest(
-                    file + (Files.exists(file) ? " is not a regular file." : " does not exist."));
-        }
-        String name = file.getFileName().toString().toLowerCase(Locale.ROOT);
-        String start = startOf(file);
-        if (start.startsWith("PAR1") || name.endsWith(".parquet")) {
-            return Format.PARQUET;
-        }
-        if (start.startsWith("PK\3\4") || name.endsWith(".xls")) {
-            throw LedgerlineException.badRequest(file + " is a workbook or an archive. Save it as CSV.");
-        }
-        return name.matches(".*\\.(json|jsonl|ndjson)(\\.gz)?") || start.startsWith("{\"") ? Format.JSON : Format.CSV;
-    }
-
-    private static String startOf(Path file) {
-        try (InputStream bytes = Files.newInputStream(file)) {
-            return new String(bytes.readNBytes(4), StandardCharsets.ISO_8859_1);
-        } catch (IOException e) {
-            throw LedgerlineException.badRequest("Cannot read " + file + ": " + e);
-        }
+            Path file, FileFormat format, TextOptions options, Function<String, Optional<Field>> find) {
+        return format == FileFormat.JSON ? new JsonFile(file, options) : new CsvFile(file, options, find);
     }
 }

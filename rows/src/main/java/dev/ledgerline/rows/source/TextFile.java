@@ -6,23 +6,17 @@ import static org.apache.commons.io.ByteOrderMark.UTF_32BE;
 import static org.apache.commons.io.ByteOrderMark.UTF_32LE;
 import static org.apache.commons.io.ByteOrderMark.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
-import java.io.BufferedInputStream;
-import java.io.CharConversionException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Locale;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import java.util.Objects;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** A file of rows as text, which can be read any number of times. */
@@ -50,13 +44,11 @@ abstract class TextFile {
             readRows(cells);
         } catch (BadValue e) {
             throw refusal(String.valueOf(e.getMessage()));
-        } catch (CharConversionException | CharacterCodingException e) {
+        } catch (CharacterCodingException e) {
             throw LedgerlineException.badRequest("%s is not %s text. Name its encoding, as in --encoding windows-1252."
                     .formatted(path, options.encoding() == null ? "UTF-8" : options.encoding()));
         } catch (JsonProcessingException e) {
-            String problem = Json.problemOf(e).lines().findFirst().orElse("");
-            boolean encoding = problem.startsWith("Invalid UTF-8");
-            throw refusal(problem + (encoding ? ". Name the encoding, as in --encoding windows-1252." : "."));
+            throw refusal(Json.problemOf(e).lines().findFirst().orElse("") + ".");
         } catch (IOException e) {
             throw LedgerlineException.badRequest("Cannot read " + path + ": " + e.getMessage());
         }
@@ -67,53 +59,27 @@ abstract class TextFile {
     /** What stands between the fields of a row. */
     abstract char separator();
 
-    final JsonParser open(JsonFactory format) throws IOException {
-        InputStream bytes = new BufferedInputStream(Files.newInputStream(path), 1 << 16);
+    /** The file's characters, after any byte order mark. */
+    final Reader text() throws IOException {
+        BOMInputStream bytes = BOMInputStream.builder()
+                .setInputStream(Compression.open(path))
+                .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
+                .get();
         try {
-            if (path.toString().toLowerCase(Locale.ROOT).endsWith(".gz")) {
-                // The JDK's reader takes any fault in a later member's header for the end of the file.
-                InputStream members = bytes;
-                bytes = GzipCompressorInputStream.builder()
-                        .setInputStream(members)
-                        .setOnMemberEnd(member -> skipPadding(members))
-                        .setDecompressConcatenated(true)
-                        .get();
+            Charset named = options.encoding();
+            String marked = bytes.getBOMCharsetName();
+            if (marked != null && named != null && !marked.startsWith(named.name())) {
+                throw new BadValue(
+                        "the byte order mark says %s, not %s. Leave --encoding out.".formatted(marked, named));
             }
-            Charset encoding = options.encoding();
-            return encoding == null ? format.createParser(bytes) : format.createParser(decode(bytes, encoding));
+            Charset encoding = marked == null
+                    ? Objects.requireNonNullElse(named, StandardCharsets.UTF_8)
+                    : Charset.forName(marked);
+            return new InputStreamReader(bytes, encoding.newDecoder());
         } catch (IOException | BadValue e) {
             bytes.close();
             throw e;
         }
-    }
-
-    /** Block devices and archives fill a file's last block with zeros. */
-    private static void skipPadding(InputStream members) throws IOException {
-        members.mark(1);
-        int next = members.read();
-        if (next != 0) {
-            members.reset();
-            return;
-        }
-        while (next == 0) {
-            next = members.read();
-        }
-        if (next > 0) {
-            throw new IOException("Unexpected data after the zeros that follow a .gz stream.");
-        }
-    }
-
-    private static Reader decode(InputStream bytes, Charset encoding) throws IOException {
-        BOMInputStream text = BOMInputStream.builder()
-                .setInputStream(bytes)
-                .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
-                .get();
-        String marked = text.getBOMCharsetName();
-        if (marked != null && !marked.startsWith(encoding.name())) {
-            throw new BadValue(
-                    "the byte order mark says %s, not %s. Leave --encoding out.".formatted(marked, encoding));
-        }
-        return new InputStreamReader(text, (marked == null ? encoding : Charset.forName(marked)).newDecoder());
     }
 
     private LedgerlineException refusal(String problem) {

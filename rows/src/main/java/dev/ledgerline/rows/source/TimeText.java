@@ -36,6 +36,7 @@ final class TimeText {
             Stream.of(ChronoField.values()).filter(ChronoField::isTimeBased).toList();
 
     private final @Nullable DatePattern own;
+    private final @Nullable Epoch epoch;
 
     /** A text in the right form that has no single meaning. The message continues a sentence about it. */
     static final class Doubt extends DateTimeException {
@@ -55,20 +56,27 @@ final class TimeText {
             LocalDateTime local, boolean hasClock, @Nullable ZoneOffset offset) {}
 
     TimeText(@Nullable String pattern) {
-        own = pattern == null ? null : new DatePattern(pattern);
+        epoch = Epoch.named(pattern).orElse(null);
+        own = pattern == null || epoch != null ? null : new DatePattern(pattern);
     }
 
     /** Says why {@link #parse} could not read the text. */
     BadValue refusal(String text) {
-        if (own != null) {
-            try {
-                own.parse(text);
-            } catch (DateTimeException e) {
-                if (e instanceof Doubt) {
-                    return BadValue.of(text, String.valueOf(e.getMessage()));
-                }
+        try {
+            parseOwn(text);
+        } catch (DateTimeException e) {
+            if (e instanceof Doubt) {
+                return BadValue.of(text, String.valueOf(e.getMessage()));
             }
+        }
+        if (own != null) {
             return BadValue.of(text, own.mismatch() + TextValues.NULL_HINT);
+        }
+        if (Epoch.isCount(text)) {
+            return BadValue.of(
+                    text,
+                    "is a number. If it counts from 1970, pass --date-format epoch-seconds, epoch-millis, epoch-micros or"
+                            + " epoch-nanos. If it spells a date, pass its pattern, such as yyyyMMdd.");
         }
         return BadValue.of(
                 text,
@@ -87,13 +95,17 @@ final class TimeText {
     @Nullable
     Moment parse(String text) {
         try {
-            Moment moment = own == null ? null : own.parse(text);
+            Moment moment = parseOwn(text);
             moment = moment != null ? moment : parseStandard(text);
             // Beside a pattern that may put the month first, 1.12.2026 no longer has one meaning.
             return moment != null || own != null ? moment : parse(text, DAY_FIRST);
         } catch (DateTimeException e) {
             return null;
         }
+    }
+
+    private @Nullable Moment parseOwn(String text) {
+        return epoch != null ? epoch.parse(text) : own == null ? null : own.parse(text);
     }
 
     private static @Nullable Moment parseStandard(String text) {

@@ -48,6 +48,7 @@ final class TypeGuess {
     private @Nullable LedgerlineException strayWord;
     private long words;
     private long scalars;
+    private long nullWords;
     private boolean hasCodes;
     private boolean hasPlus;
     private boolean hasClock;
@@ -101,7 +102,7 @@ final class TypeGuess {
         if (hasPlus && fractionDigits == 0) {
             return Primitive.STRING;
         }
-        if (strayWord != null && !hasCodes && 2 * words < scalars) {
+        if (strayWord != null && !hasCodes && 2 * words < scalars - nullWords) {
             throw strayWord;
         }
         if (kinds.contains(Kind.TEXT) || kinds.size() > 1) {
@@ -157,6 +158,7 @@ final class TypeGuess {
         } else if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
             kinds.add(Kind.BOOLEAN);
         } else if (NULL_WORDS.contains(text.toLowerCase(Locale.ROOT))) {
+            nullWords++;
             seeDoubt(BadValue.of(text, "may not be meant as text." + TextValues.NULL_HINT));
         } else if (WITH_UNIT.matcher(text).matches()) {
             seeDoubt(BadValue.of(text, "has a unit, and would be text. Remove the unit to store a number."));

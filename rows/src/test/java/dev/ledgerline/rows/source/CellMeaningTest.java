@@ -57,6 +57,10 @@ class CellMeaningTest {
             a date             | a~31/12/26                   | dd/MM/yy | (2026-12-31,)
             a date; b date     | a,b~31/12/99,1/1/49          | dd/MM/yy{1950} | (1999-12-31, 2049-01-01)
             a date             | a~990102                     | yy{1900}MMdd | (1999-01-02,)
+            a timestamp        | {"a":1796112000001}          | epoch-millis | ('2026-12-01 08:00:00.001+00',)
+            a timestamp        | a~-0.5                       | epoch-seconds | ('1969-12-31 23:59:59.5+00',)
+            a timestamp_ntz    | a~1796112000000001000        | epoch-nanos | ('2026-12-01 08:00:00.000001',)
+            a date; b date     | a,b~86400000000,2026-12-01   | epoch-micros | (1970-01-02, 2026-12-01)
             a long; b long     | {"a":1E+3,"b":1.5e+12}       |        | (1000, 1500000000000)
             a timestamp        | a~1/12/2026 8:00 Europe/Oslo | dd/MM/yyyy HH:mm VV | ('2026-12-01 07:00:00+00',)
             """)
@@ -92,6 +96,10 @@ class CellMeaningTest {
             a timestamp        | a~29/03/2026 02:30 Europe/Oslo | dd/MM/yyyy HH:mm VV | is skipped when the clocks change
             a timestamp        | a~2026120108           | yyyyMMddhh | does not describe a date
             a timestamp        | a~01/12/2026 08:12:30  | dd/MM/yyyy HH:MM:ss | does not describe a date
+            a timestamp        | {"a":1796112000000}    |       | --date-format epoch-seconds, epoch-millis
+            a timestamp        | a~1796112000000        | epoch-seconds | Is it in a finer unit?
+            a timestamp        | a~1796112000000000001  | epoch-nanos | is finer than the microseconds
+            a timestamp        | a~1.79611E+12          | epoch-millis | may have lost digits
             a date             | a~01.12.2026           | MM.dd.yy | is not a date in the --date-format MM.dd.yy
             """)
     void aCellThatMayMeanSomethingElseIsRefused(String columns, String text, @Nullable String option, String message) {
@@ -117,6 +125,7 @@ class CellMeaningTest {
             a,b~12E3,1e3~12,7                | a string; b double
             a,b~+47,+1.5~49,-2               | a string; b double
             a,b~1E+00,1E+99999999999~2,3     | a double; b string
+            a,b~1,None~2,None~3,None~4,Acid  | a long; b string
             id,sold_per_day~7,41000          | id long; sold_per_day long
             day,update~7,46357               | day long; update long
             a;b~1,5;1.5E+11~2;0.5            | a double; b double
@@ -134,7 +143,7 @@ class CellMeaningTest {
             kg~90 kg~1000 kg         | line 2: in the column 'kg', '90 kg' has a unit
             fee~$9.50                | has a unit
             id,ship_day~1,46357      | dates that a spreadsheet saved as numbers
-            en,de~yes,ja~EN,DE       | a value or a repeat of the header
+            a,b~1,NA~2,5~3,6~4,7~5,x | 'x' is text
             id,Ship Date~1,46357     | dates that a spreadsheet saved as numbers
             id~7~1.23457E+11         | may have lost digits
             {"id":1,"kg":null}       | no value that shows the type of 'kg'

@@ -55,7 +55,7 @@ class SourceTest {
                 arguments("thousands", CLEAN.replace("1234.5", "\"1,234.5\""), UTF_8),
                 arguments("spaces after commas", CLEAN.replace(",", ", "), UTF_8),
                 arguments("a title", "Shipments,,,\n\n" + CLEAN, UTF_8),
-                arguments("empty rows", CLEAN.replace("\n2", "\n\n,,,\n  \n2") + "\n\n", UTF_8),
+                arguments("blank lines", CLEAN.replace("\n2", "\n\n  \n2") + "\n\n", UTF_8),
                 arguments("a comma after every row", CLEAN.replace("\n", ",\n"), UTF_8),
                 arguments("joined files", CLEAN.replace("\n2", "\nid,city,kg,day\n2"), UTF_8),
                 arguments(
@@ -98,7 +98,7 @@ class SourceTest {
             3,"",1,2026-12-01              | a partition would keep it as null
             3,Oslo                         | line 4: the row has 2 fields
             3,Oslo,1,5,2026-12-01          | line 4
-            3,"Oslo,1,2026-12-01           | line 4: Missing closing quote
+            3,"Oslo,1,2026-12-01           | line 4: 'Oslo,1,2026-12-01' opens a quotation mark
             """)
     void aValueThatWouldChangeIsRefusedWithItsPlace(String row, String message) {
         assertThatThrownBy(() -> read(TABLE, CLEAN + row + "\n"))

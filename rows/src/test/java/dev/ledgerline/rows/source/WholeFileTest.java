@@ -5,17 +5,19 @@ import static dev.ledgerline.rows.Schemas.table;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.source.CsvOptions.Doubtful;
+import dev.ledgerline.rows.source.CsvOptions.Quotes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +50,8 @@ class WholeFileTest {
             a string; b string | ^a,b~1,x~^a,b~2,y
             a string; b string | ^"a","b"~1,x~^"A","B"~2,y
             a string; b string | a→b~1→"x"~2→y
-            a string; b string | a, b~1, x~a, b~2, y
+            a string; b string | "a" , "b"~"1" , x~~  ~2 , "y"~~
+            a long; b string   | a, b~1, x~a, b~2, y
             a long; b string   | a,b~1,x~A,B~2,y
             """)
     void titlesAndRepeatedHeadersAreSkipped(String columns, String text) throws IOException {
@@ -68,6 +72,8 @@ class WholeFileTest {
             a string; b string               | a,b~1,x~A,B~2,y          | line 3: this row may be a value
             a_b string; c string             | a_b,c~1,x~a b,c          | line 3: this row may be a value
             a long; b string; c long         | a→b→c~1→"Big→1~→7"→1     | seems to hold other rows
+            a string; b string               | a,b~1,x~a,b~2,y          | --repeated-headers skip
+            a string; b string               | "a","b"~"1",x~"a","b"    | --repeated-headers skip
             a string                         | a~x~a~y                  | a value or a repeat of the header
             a long; b string; c long         | a→b→c~1→"Big→1~2→7"→1    | line 2: a cell opens with a quotation mark
             a long; b string                 | a→b~1→"~2→nut~3→"        | seems to hold other rows
@@ -119,6 +125,7 @@ class WholeFileTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            2 | a→b~1→"Dear Sir,~→thanks"~2→ok
             1 | a→c→b~1→2→"Dear Sir,~→thanks"
             1 | "a"→"b"~1→"Dear Sir,~→thanks"
             1 | a→b~1→"Dear Sir,~→thanks~Ann"
@@ -133,48 +140,104 @@ class WholeFileTest {
                 .hasSize(1);
     }
 
-    @Test
-    void aStackTraceBetweenTabsIsOneCell() throws IOException {
-        Path file = file("a→b~1→\"java.lang.Error~→at a.B.c(B.java:1)\"~2→ok");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            NONE      | a→b~1→"Big~→at gate(7) 5"       | `1="Big/null=at gate(7) 5"`
+            NONE      | a→b~1→"~2→nut~3→"               | `1="/2=nut/3="`
+            DOUBLED   | a→b~1→"~2→nut~3→"               | 1=~2→nut~3→
+            AUTO      | a,b~1,"x""y"~2,5" nut~3,"C:\\" | `1=x"y/2=5" nut/3=C:\\`
+            BACKSLASH | a,b~1,"5\\" nut"~2,C:\\new    | `1=5" nut/2=C:\\new`
+            BACKSLASH | a,b~1,"x,\\\\"~2,"\\"\\n"  | `1=x,\\/2="\\n`
+            """)
+    void quotesMeanWhatTheOptionSays(Quotes quotes, String text, String rows) throws IOException {
+        TextOptions options = TextOptions.DEFAULTS.withCsv(new CsvOptions(quotes, Doubtful.REFUSE, Doubtful.REFUSE));
+        String select = Source.read(engine, table("a long; b string"), List.of(file(text)), options)
+                .select();
 
-        assertThat(read("a long; b string", file, TextOptions.DEFAULTS)).hasSize(2);
-    }
-
-    @Test
-    @KnownBug("stray-quotes-between-tabs")
-    void aRowThatLooksLikeAFrameIsNotJoined() throws IOException {
-        Path file = file("a→b~1→\"Big~→at gate(7) 5\"");
-
-        assertThatThrownBy(() -> read("a long; b string", file, TextOptions.DEFAULTS))
-                .isInstanceOf(LedgerlineException.class);
-    }
-
-    @Test
-    @KnownBug("stray-quotes-between-tabs")
-    void aLetterBetweenTabsIsOneCell() throws IOException {
-        Path file = file("a→b~1→\"Dear Sir,~→thanks\"~2→ok");
-
-        assertThatCode(() -> read("a long; b string", file, TextOptions.DEFAULTS))
-                .doesNotThrowAnyException();
+        assertThat(String.join("/", engine.list(select, row -> row.getString(1) + "=" + row.getString(2))))
+                .isEqualTo(rows.replace('~', '\n').replace('→', '\t'));
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "a→b~1→\"Big~→nut~→7\"",
-                "a→b~1→\"Big~→at home (10:30) 7\"",
-                "a→b~1→\"Big~→at the gate (10:30:15) 7\"",
-                "a→b~1→\"Dear Sir,~→thanks\"",
-                "a→b~1→\"Big~~→7\"~2→5\" nut~3→\"Ann\"",
-                "a→b~1→\"Big~7\"→",
-                "a→b→~1→\"Big~→7\"",
-                "a→b→~1→\"Big→~→7\"→",
-                "a|b~1|\"Big~7\"|",
-                "a→c→b~1→2→\"Big~→→7\""
-            })
-    void strayQuotesInTheLastColumnJoinNoRows(String text) {
-        assertThatThrownBy(() -> read("a string; b string; c long", file(text), TextOptions.DEFAULTS))
-                .hasMessageContainingAll("line 2", "quotation mark", "with commas");
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a,b~1,"x~y"~2,"Pipe 5\\" steel" | line 4: 'Pipe 5\\'  | --quotes backslash
+            a,b~1,"Pipe 5\\""~2,nut         | line 2: 'Pipe 5\\"' | --quotes backslash
+            a,b~1,"Big" pipe                 | line 2: 'Big'       | --quotes none
+            a,b~1,"Big pipe~2,nut            | line 2: 'Big pipe'  | --quotes none
+            """)
+    void brokenQuotesAreRefusedWithTheOptionThatReadsThem(String text, String place, String option) {
+        assertThatThrownBy(() -> read("a long; b string", file(text), TextOptions.DEFAULTS))
+                .hasMessageContainingAll(place, option);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a long; b string   | a,b~1,x~,~2,y
+            a string; b string | a;b~1;x~ ; ~2;y~
+            a long; b string   | "a","b"~"1","x"~"",""~"2","y"
+            a long             | a~1~~2
+            a string           | "a"~"x"~~"y"
+            """)
+    void aRowWithoutAValueIsSkippedOrKeptOnlyOnRequest(String columns, String text) throws IOException {
+        Path file = file(text);
+
+        assertThatThrownBy(() -> read(columns, file, TextOptions.DEFAULTS))
+                .hasMessageContainingAll("line 3", "--empty-rows skip", "--empty-rows keep");
+        assertThat(read(columns, file, doubtful(Doubtful.SKIP))).hasSize(2);
+        assertThat(read(columns, file, doubtful(Doubtful.KEEP))).hasSize(3);
+    }
+
+    @Test
+    void anEmptyRowIsSkippedWhereTheTableCouldNotHoldIt() throws IOException {
+        TableDefinition table = TableDefinition.of(
+                List.of(new Field("a", Primitive.LONG, false, Map.of()), Field.of("b", Primitive.LONG)), List.of());
+
+        Source source = Source.read(engine, table, List.of(file("a,b~1,2~,")), TextOptions.DEFAULTS);
+
+        assertThat(rows(engine, source.select())).containsExactly("(1, 2)");
+    }
+
+    @Test
+    void aRowOfTextsLikeTheHeaderIsSkippedOrKeptOnRequest() throws IOException {
+        Path file = file("a,b~1,x~a,b");
+
+        assertThat(read("a string; b string", file, doubtful(Doubtful.SKIP))).containsExactly("(1, x)");
+        assertThat(read("a string; b string", file, doubtful(Doubtful.KEEP))).containsExactly("(1, x)", "(a, b)");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"zst,zstd", "bz2,bzip2", "xz,xz", "gz,gz"})
+    void compressedTextIsReadToItsEndOrRefused(String ending, String format) throws IOException {
+        ByteArrayOutputStream members = new ByteArrayOutputStream();
+        for (String line : List.of("{ \"a\":1}\n", "{ \"a\":2}\n")) {
+            try (OutputStream member = new CompressorStreamFactory().createCompressorOutputStream(format, members)) {
+                member.write(line.getBytes(UTF_8));
+            }
+        }
+        byte[] whole = members.toByteArray();
+        Path file = Files.write(folder.resolve("a.jsonl." + ending), whole);
+        assertThat(read("a long", file, TextOptions.DEFAULTS)).containsExactly("(1,)", "(2,)");
+
+        for (int length = whole.length / 2 + 1; length < whole.length; length++) {
+            Files.write(file, Arrays.copyOf(whole, length));
+            assertThatThrownBy(() -> read("a long", file, TextOptions.DEFAULTS))
+                    .as("cut to %s bytes", length)
+                    .hasMessageContaining(file.toString());
+        }
+        Path misnamed = Files.write(folder.resolve("a.csv"), whole);
+        assertThatThrownBy(() -> read("a long", misnamed, TextOptions.DEFAULTS)).hasMessageContaining("is compressed");
+    }
+
+    @Test
+    void cellsAndLineEndsMayCrossTheReadersBuffer() throws IOException {
+        String text = "a,b\r\n" + "123,\"x\"\"\r\ny\"\r\n".repeat(70_000) + "1," + "z".repeat(200_000);
+        String select = Source.read(engine, table("a long; b string"), List.of(file(text)), TextOptions.DEFAULTS)
+                .select();
+
+        assertThat(rows(engine, "SELECT a, length(b), count(*) FROM " + select + " GROUP BY ALL"))
+                .containsExactly("(1, 200000, 1)", "(123, 5, 70000)");
+        assertThatThrownBy(() -> read("a long; b string", file(text + "\r\nx,y"), TextOptions.DEFAULTS))
+                .hasMessageContaining("line 140003:");
     }
 
     @ParameterizedTest
@@ -202,7 +265,7 @@ class WholeFileTest {
             a~1~~2                        | 1
             """)
     void skippedRowsThatCouldBeDataAreCounted(String text, long skipped) throws IOException {
-        CsvFile file = new CsvFile(file(text), TextOptions.DEFAULTS, name -> Optional.empty());
+        CsvFile file = new CsvFile(file(text), doubtful(Doubtful.SKIP), name -> Optional.empty());
 
         assertThat(SchemaGuess.of(List.of(file), Map.of()).get(0).type()).isEqualTo(Primitive.LONG);
         assertThat(file.skippedRows).isEqualTo(skipped);
@@ -210,7 +273,7 @@ class WholeFileTest {
 
     @Test
     void aLineOfSpacesIsAnEmptyRowUnlessTheOnlyColumnIsText() throws IOException {
-        assertThat(read("a long", file("a~1~   ~2"), TextOptions.DEFAULTS)).containsExactly("(1,)", "(2,)");
+        assertThat(read("a long", file("a~1~2~   "), TextOptions.DEFAULTS)).containsExactly("(1,)", "(2,)");
         assertThat(read("a long", file("\"a\"~\"1\"~\"\"~ ~"), TextOptions.DEFAULTS))
                 .containsExactly("(1,)", "(NULL,)");
         assertThat(read("a string", file("a~x~   ~y"), TextOptions.DEFAULTS)).hasSize(3);
@@ -220,6 +283,10 @@ class WholeFileTest {
     void aCellWithTwoLinesMayStandBeforeATrailingTab() throws IOException {
         assertThat(read("a long; b string", file("a→b→~1→\"two~lines\"→"), TextOptions.DEFAULTS))
                 .containsExactly("(1, two\nlines)");
+    }
+
+    private static TextOptions doubtful(Doubtful action) {
+        return TextOptions.DEFAULTS.withCsv(new CsvOptions(Quotes.AUTO, action, action));
     }
 
     private List<String> namesIn(String text, Map<String, DataType> types) throws IOException {
