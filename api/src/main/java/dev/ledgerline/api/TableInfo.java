@@ -3,6 +3,7 @@ package dev.ledgerline.api;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.FieldIds;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param removalRecords remove actions that have not yet expired
  * @param lastCheckpoint the version of the newest checkpoint
  * @param root the read-only folder of imported files, if the table has any
+ * @param fieldIds as in {@link TableDefinition}
  * @param id tells this table from an earlier or later one of the same name
  * @param location the folder in the store that holds the table's data files
  * @param slot the log slot that runs written by a client from now on must carry
@@ -38,6 +40,7 @@ public record TableInfo(
         Duration keyRetention,
         @Nullable String root,
         Map<String, String> properties,
+        @Nullable FieldIds fieldIds,
         String id,
         String location,
         long slot,
@@ -78,6 +81,7 @@ public record TableInfo(
                 definition.keyRetention(),
                 definition.root(),
                 definition.properties(),
+                definition.fieldIds(),
                 id,
                 location,
                 slot,
@@ -92,6 +96,7 @@ public record TableInfo(
     }
 
     public TableDefinition definition() {
-        return new TableDefinition(schema, partitionBy, checkpointInterval, retention, keyRetention, root, properties);
+        return new TableDefinition(
+                schema, partitionBy, checkpointInterval, retention, keyRetention, root, properties, fieldIds);
     }
 }

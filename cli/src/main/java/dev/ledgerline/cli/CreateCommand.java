@@ -84,7 +84,8 @@ final class CreateCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(retention, base.retention()),
                 base.keyRetention(),
                 base.root(),
-                base.withProperties(properties).properties());
+                base.withProperties(properties).properties(),
+                base.fieldIds());
     }
 
     private TableDefinition base() throws IOException {

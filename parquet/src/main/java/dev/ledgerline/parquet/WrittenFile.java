@@ -18,7 +18,12 @@ import shaded.parquet.org.apache.thrift.TException;
 public final class WrittenFile {
     private WrittenFile() {}
 
-    /** Gives it checksums. */
+    /** Gives a data file its checksums and its table's field ids. Spark's own writer cannot number a list's element. */
+    public static void finish(Path path, ColumnLookup table) {
+        finish(path, schema -> table.assignIds(FileColumn.of(schema)));
+    }
+
+    /** Gives a file that is no table's its checksums. */
     public static void finish(Path path) {
         finish(path, schema -> {});
     }

@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.vacuum.WriteNotes;
+import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.PartitionPaths;
 import dev.ledgerline.parquet.WrittenFile;
 import java.io.IOException;
@@ -38,6 +39,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
 
     private final TaskWriters settings;
     private final TableStore store;
+    private final ColumnLookup columns;
     private final StructType partitionSchema;
     private final UnsafeProjection partitionOf;
     private final String localPrefix =
@@ -57,6 +59,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     TaskWriter(TaskWriters settings) {
         StructType schema = settings.layout().schema();
         this.settings = settings;
+        this.columns = settings.columns();
         this.store = new TableStore(settings.table());
         this.partitionSchema = settings.layout().partitionSchema();
         List<Expression> keys = Stream.of(partitionSchema.fields())
@@ -95,7 +98,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
             return;
         }
         Path local = local(written.size());
-        WrittenFile.finish(local);
+        WrittenFile.finish(local, columns);
         long size = Files.size(local);
         String path = PartitionPaths.newPath(partitionValues, UUID.randomUUID());
         String stats = FooterStats.read(local, settings.layout().dataSchema());

@@ -1,6 +1,11 @@
 package dev.ledgerline.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.parquet.ColumnLookup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -21,9 +26,18 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.apache.spark.util.SerializableConfiguration;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** Carries to executors what they need to write a table's files with Spark's own Parquet writer. */
+/**
+ * Carries to executors what they need to write a table's files with Spark's own Parquet writer.
+ *
+ * @param definition as JSON, for its field ids
+ */
 record TaskWriters(
-        TableRef table, Layout layout, OutputWriterFactory parquet, SerializableConfiguration hadoop, long rowsPerFile)
+        TableRef table,
+        String definition,
+        Layout layout,
+        OutputWriterFactory parquet,
+        SerializableConfiguration hadoop,
+        long rowsPerFile)
         implements DataWriterFactory {
 
     static TaskWriters of(LedgerlineTable table, CaseInsensitiveStringMap options) {
@@ -46,6 +60,7 @@ record TaskWriters(
         long rowsPerFile = options.getLong("maxRecordsPerFile", settings.maxRecordsPerFile());
         return new TaskWriters(
                 table.ref(),
+                new String(Json.toBytes(table.definition()), UTF_8),
                 layout,
                 parquet,
                 new SerializableConfiguration(job.getConfiguration()),
@@ -63,6 +78,10 @@ record TaskWriters(
     @Override
     public DataWriter<InternalRow> createWriter(int partition, long task) {
         return new TaskWriter(this);
+    }
+
+    ColumnLookup columns() {
+        return new ColumnLookup(Json.readRequest(definition.getBytes(UTF_8), TableDefinition.class));
     }
 
     OutputWriter open(Path local) {

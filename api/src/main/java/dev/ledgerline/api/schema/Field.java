@@ -22,6 +22,9 @@ public record Field(
     public static final String PHYSICAL_NAME_KEY = "delta.columnMapping.physicalName";
     public static final String FIELD_ID_KEY = "delta.columnMapping.id";
 
+    /** Holds the ids of members by their paths from the field's physical name, such as {@code col-1.element.key}. */
+    public static final String MEMBER_IDS_KEY = "delta.columnMapping.nested.ids";
+
     public Field {
         metadata = metadata.isEmpty() ? Map.of() : Collections.unmodifiableMap(new LinkedHashMap<>(metadata));
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyRetention how long idempotency keys are honoured
  * @param root the read-only folder that holds imported files
  * @param properties see {@link TableProperties}
+ * @param fieldIds null while they are those that a new table of this schema gets. See {@link #nodes}
  */
 public record TableDefinition(
         List<Field> schema,
@@ -27,7 +28,8 @@ public record TableDefinition(
         Duration retention,
         Duration keyRetention,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String root,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> properties) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> properties,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldIds fieldIds) {
     public static final int DEFAULT_CHECKPOINT_INTERVAL = 100;
     public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
     public static final Duration DEFAULT_KEY_RETENTION = Duration.ofHours(24);
@@ -46,9 +48,14 @@ public record TableDefinition(
         schema = StoredNames.apart(schema);
         partitionBy = List.copyOf(partitionBy);
         properties = TableProperties.checked(properties);
+        if (fieldIds != null && fieldIds.equals(Numbering.of(schema))) {
+            fieldIds = null;
+        } else if (fieldIds != null) {
+            fieldIds.requireFit(schema);
+        }
     }
 
-    /** A definition without properties. */
+    /** A new table's definition, without properties. */
     public TableDefinition(
             List<Field> schema,
             List<String> partitionBy,
@@ -56,12 +63,12 @@ public record TableDefinition(
             Duration retention,
             Duration keyRetention,
             @Nullable String root) {
-        this(schema, partitionBy, checkpointInterval, retention, keyRetention, root, Map.of());
+        this(schema, partitionBy, checkpointInterval, retention, keyRetention, root, Map.of(), null);
     }
 
     /** A definition with default settings. */
     public static TableDefinition of(List<Field> schema, List<String> partitionBy) {
-        return fromJson(schema, partitionBy, null, null, null, null, null);
+        return fromJson(schema, partitionBy, null, null, null, null, null, null);
     }
 
     @JsonCreator
@@ -72,7 +79,8 @@ public record TableDefinition(
             @JsonProperty("retention") @Nullable Duration retention,
             @JsonProperty("keyRetention") @Nullable Duration keyRetention,
             @JsonProperty("root") @Nullable String root,
-            @JsonProperty("properties") @Nullable Map<String, String> properties) {
+            @JsonProperty("properties") @Nullable Map<String, String> properties,
+            @JsonProperty("fieldIds") @Nullable FieldIds fieldIds) {
         if (schema == null) {
             throw LedgerlineException.badRequest(
                     "A table needs a \"schema\": a list such as [{\"name\":\"id\",\"type\":\"long\"}].");
@@ -84,10 +92,21 @@ public record TableDefinition(
                 Objects.requireNonNullElse(retention, DEFAULT_RETENTION),
                 Objects.requireNonNullElse(keyRetention, DEFAULT_KEY_RETENTION),
                 root,
-                Objects.requireNonNullElse(properties, Map.of()));
+                Objects.requireNonNullElse(properties, Map.of()),
+                fieldIds);
     }
 
-    /** Every leaf, partition columns included, depth first. Added columns only append. Computed on each call. */
+    /** The columns with their ids and all that lies inside them. Computed on each call. */
+    public List<FieldNode> nodes() {
+        return numbers().nodesOf(schema);
+    }
+
+    /** Its {@link #fieldIds}, or those that its schema implies. */
+    public FieldIds numbers() {
+        return fieldIds != null ? fieldIds : Numbering.of(schema);
+    }
+
+    /** Every leaf, partition columns included, depth first. Computed on each call. */
     public List<Leaf> leaves() {
         List<Leaf> leaves = new ArrayList<>();
         collectLeaves(schema, new ArrayList<>(), leaves);
@@ -110,7 +129,18 @@ public record TableDefinition(
     public TableDefinition withColumns(List<Field> added) {
         List<Field> columns = new ArrayList<>(schema);
         columns.addAll(added);
-        return new TableDefinition(columns, partitionBy, checkpointInterval, retention, keyRetention, root, properties);
+        return withSchema(columns);
+    }
+
+    /**
+     * This definition with a schema that has more fields, at any depth and in any place. The others are found by name,
+     * and keep their ids and the keys of their statistics.
+     */
+    public TableDefinition withSchema(List<Field> wider) {
+        SchemaRules.check(wider, partitionBy);
+        FieldIds grown = Numbering.grown(numbers(), schema, StoredNames.apart(wider));
+        return new TableDefinition(
+                wider, partitionBy, checkpointInterval, retention, keyRetention, root, properties, grown);
     }
 
     /** What the table with this id becomes by gaining columns, each of which gets storage of its own. */
@@ -133,20 +163,22 @@ public record TableDefinition(
     }
 
     public TableDefinition withCheckpointInterval(int interval) {
-        return new TableDefinition(schema, partitionBy, interval, retention, keyRetention, root, properties);
+        return new TableDefinition(schema, partitionBy, interval, retention, keyRetention, root, properties, fieldIds);
     }
 
     public TableDefinition withRetention(Duration period) {
-        return new TableDefinition(schema, partitionBy, checkpointInterval, period, keyRetention, root, properties);
+        return new TableDefinition(
+                schema, partitionBy, checkpointInterval, period, keyRetention, root, properties, fieldIds);
     }
 
     public TableDefinition withKeyRetention(Duration period) {
-        return new TableDefinition(schema, partitionBy, checkpointInterval, retention, period, root, properties);
+        return new TableDefinition(
+                schema, partitionBy, checkpointInterval, retention, period, root, properties, fieldIds);
     }
 
     public TableDefinition withRoot(@Nullable String folder) {
         return new TableDefinition(
-                schema, partitionBy, checkpointInterval, retention, keyRetention, folder, properties);
+                schema, partitionBy, checkpointInterval, retention, keyRetention, folder, properties, fieldIds);
     }
 
     /** This definition with these properties set, and without those whose value is null. */
@@ -158,16 +190,20 @@ public record TableDefinition(
                 retention,
                 keyRetention,
                 root,
-                TableProperties.changed(properties, changes));
+                TableProperties.changed(properties, changes),
+                fieldIds);
     }
 
-    private static void collectLeaves(List<Field> fields, List<String> path, List<Leaf> leaves) {
+    private void collectLeaves(List<Field> fields, List<String> path, List<Leaf> leaves) {
         for (Field field : fields) {
             path.add(field.name());
             if (field.type() instanceof DataType.Struct struct) {
                 collectLeaves(struct.fields(), path, leaves);
             } else {
-                leaves.add(new Leaf(leaves.size(), path, field.type()));
+                int key = fieldIds == null
+                        ? leaves.size()
+                        : fieldIds.statisticsKeys().get(leaves.size());
+                leaves.add(new Leaf(key, path, field.type()));
             }
             path.remove(path.size() - 1);
         }

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.run.StreamId;
 import java.util.ArrayList;
@@ -41,7 +42,6 @@ public final class ActionSchema {
     /** The dotted paths of the leaves whose null counts are left out. */
     final Set<String> doubtfulNullCounts;
 
-    private int leafCount;
     private int retainedBytes;
 
     private ActionSchema(TableDefinition table, Dialect dialect) {
@@ -49,7 +49,7 @@ public final class ActionSchema {
         this.root = table.root();
         doubtfulNullCounts = dialect.isFromDelta() ? DeltaNullCounts.doubtful(table) : Set.of();
         streams.add(StreamId.NUM_RECORDS);
-        columns = group(table.schema(), "");
+        columns = group(table.nodes(), "");
         List<Column> partitionColumns = new ArrayList<>();
         for (Field field : table.partitionColumns()) {
             ValueCodec codec = ValueCodec.of(field.type());
@@ -83,23 +83,23 @@ public final class ActionSchema {
         return streams;
     }
 
-    private Group group(List<Field> fields, String prefix) {
+    private Group group(List<FieldNode> nodes, String prefix) {
         List<Column> members = new ArrayList<>();
-        for (Field field : fields) {
+        for (FieldNode node : nodes) {
+            Field field = node.field();
             retainedBytes += COLUMN_BYTES + prefix.length() + 4 * field.name().length();
-            if (field.type() instanceof DataType.Struct struct) {
-                Group nested = group(struct.fields(), prefix + field.name() + ".");
+            if (field.type() instanceof DataType.Struct) {
+                Group nested = group(node.children(), prefix + field.name() + ".");
                 members.add(new Column(this, field, prefix, members.size(), null, nested, -1));
                 continue;
             }
             ValueCodec codec = field.type().isScalar() ? ValueCodec.of(field.type()) : null;
             members.add(new Column(this, field, prefix, members.size(), codec, null, streams.size()));
-            streams.add(StreamId.nullCount(leafCount));
+            streams.add(StreamId.nullCount(node.statisticsKey()));
             if (codec != null) {
-                streams.add(StreamId.min(leafCount, codec.kind()));
-                streams.add(StreamId.max(leafCount, codec.kind()));
+                streams.add(StreamId.min(node.statisticsKey(), codec.kind()));
+                streams.add(StreamId.max(node.statisticsKey(), codec.kind()));
             }
-            leafCount++;
         }
         return new Group(members);
     }

@@ -71,7 +71,7 @@ final class CommitHistory {
         Map<Long, Integer> counts = new HashMap<>();
         table.versions().forEach(head, after, last, commit -> {
             if (commit.definition() != null) {
-                counts.put(commit.version(), commit.definition().schema().size());
+                counts.put(commit.version(), commit.definition().leaves().size());
             }
         });
         return counts;

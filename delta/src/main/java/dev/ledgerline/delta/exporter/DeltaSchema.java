@@ -5,9 +5,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,6 @@ final class DeltaSchema {
     private final boolean mapped;
     private final boolean barsDeltaRsWrites;
     private final List<Field> columns;
-    private int greatestId;
 
     /** @param files has inspected all of them */
     DeltaSchema(TableDefinition table, ReaderCheck files) {
@@ -30,8 +31,8 @@ final class DeltaSchema {
         mapped = files.misleadingPath() != null
                 || Fields.all(table.schema()).stream()
                         .anyMatch(field -> !field.physicalName().equals(field.name()));
-        greatestId = Fields.greatestMappingId(table.schema());
-        columns = Fields.map(table.schema(), this::exported).stream()
+        columns = table.nodes().stream()
+                .map(this::exported)
                 .map(column -> files.columnsWithNulls().contains(column.name()) ? allowingNulls(column) : column)
                 .toList();
     }
@@ -42,11 +43,17 @@ final class DeltaSchema {
                 .get(0);
     }
 
-    /** The same leaves in the same order, under the names that a log's statistics use. */
+    /** The same leaves with the same keys, under the names that a log's statistics use. */
     TableDefinition withPhysicalNames() {
-        return TableDefinition.of(
+        return new TableDefinition(
                 Fields.map(table.schema(), field -> Field.of(field.physicalName(), field.type())),
-                table.partitionColumns().stream().map(Field::physicalName).toList());
+                table.partitionColumns().stream().map(Field::physicalName).toList(),
+                table.checkpointInterval(),
+                table.retention(),
+                table.keyRetention(),
+                null,
+                Map.of(),
+                table.fieldIds());
     }
 
     /** Asks as little of readers as the columns allow, since many refuse a feature that they do not know. */
@@ -86,7 +93,9 @@ final class DeltaSchema {
         Map<String, String> settings = new LinkedHashMap<>();
         if (mapped) {
             settings.put("delta.columnMapping.mode", "name");
-            settings.put("delta.columnMapping.maxColumnId", Integer.toString(greatestId));
+            settings.put(
+                    "delta.columnMapping.maxColumnId",
+                    Collections.max(table.numbers().ids()).toString());
         }
         JsonNode schema = Json.mapper().valueToTree(new DataType.Struct(columns));
         addEmptyMetadata(schema);
@@ -102,14 +111,39 @@ final class DeltaSchema {
     /**
      * Keeps comments and column mapping. Other metadata, such as a generation rule, would need a feature of its own.
      */
-    private Field exported(Field field) {
+    private Field exported(FieldNode node) {
+        Field field = node.field();
         Map<String, Object> metadata = new LinkedHashMap<>(field.metadata());
-        metadata.keySet().retainAll(mapped ? List.of("comment", Field.FIELD_ID_KEY) : List.of("comment"));
+        metadata.keySet().retainAll(List.of("comment"));
+        Map<String, Integer> memberIds = new LinkedHashMap<>();
+        DataType type = exported(node, field.physicalName(), memberIds);
         if (mapped) {
+            // The ids that the files have, so that a reader which goes by them, or another import, agrees.
+            metadata.put(Field.FIELD_ID_KEY, node.id());
             metadata.put(Field.PHYSICAL_NAME_KEY, field.physicalName());
-            metadata.computeIfAbsent(Field.FIELD_ID_KEY, key -> ++greatestId);
+            if (!memberIds.isEmpty()) {
+                metadata.put(Field.MEMBER_IDS_KEY, memberIds);
+            }
         }
-        return new Field(field.name(), field.type(), field.nullable(), metadata);
+        return new Field(field.name(), type, field.nullable(), metadata);
+    }
+
+    private DataType exported(FieldNode node, String path, Map<String, Integer> memberIds) {
+        DataType type = node.field().type();
+        if (type instanceof DataType.Struct) {
+            return new DataType.Struct(
+                    node.children().stream().map(this::exported).toList());
+        }
+        List<DataType> members = new ArrayList<>();
+        for (FieldNode member : node.children()) {
+            String memberPath = path + "." + member.field().name();
+            memberIds.put(memberPath, member.id());
+            members.add(exported(member, memberPath, memberIds));
+        }
+        if (type instanceof DataType.Map map) {
+            return new DataType.Map(members.get(0), members.get(1), map.valueContainsNull());
+        }
+        return type instanceof DataType.Array array ? new DataType.Array(members.get(0), array.containsNull()) : type;
     }
 
     /** Delta requires {@code metadata} on every field. */

@@ -4,9 +4,10 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
-import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.parquet.ColumnLookup;
+import dev.ledgerline.parquet.FileColumn;
 import dev.ledgerline.parquet.HiveFolders;
 import dev.ledgerline.parquet.StoredColumn;
 import dev.ledgerline.parquet.StoredSchema;
@@ -89,8 +90,13 @@ final class Registration {
     }
 
     private List<DataFile> describe(ParquetGroup group, List<LocalFile> batch, List<Footer> footers) {
-        List<Field> present = columnsOf(
-                group.schema(), batch.get(group.positions().get(0)).entry().path());
+        String first = batch.get(group.positions().get(0)).entry().path();
+        List<Field> present = columnsOf(group.schema(), first);
+        // Iceberg's readers go by a file's ids if it has any, whatever its columns are named.
+        if (new ColumnLookup(table)
+                .hasForeignIds(FileColumn.of(group.files().get(0).layout().schema()))) {
+            throw refusal(first, "carries the Parquet field ids of another table, by which Iceberg would misread it.");
+        }
         List<Field> given = new ArrayList<>(present);
         given.addAll(table.partitionColumns());
         group.positions().forEach(file -> absences.see(batch.get(file).entry().path(), given));
@@ -132,12 +138,6 @@ final class Registration {
                 throw refusal(path, "does not store the column '%s' as a %s.".formatted(column.name(), expected));
             }
             present.add(column);
-        }
-        // Iceberg's readers go by a file's ids if it has any, whatever its columns are named.
-        List<Integer> ownIds =
-                Fields.all(present).stream().map(Field::mappingId).toList();
-        if (!schema.fieldIds().isEmpty() && !schema.fieldIds().equals(ownIds)) {
-            throw refusal(path, "carries the Parquet field ids of another table, by which Iceberg would misread it.");
         }
         return present;
     }

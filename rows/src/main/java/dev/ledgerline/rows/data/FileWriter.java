@@ -7,6 +7,7 @@ import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.PartitionPaths;
 import dev.ledgerline.parquet.WrittenFile;
 import dev.ledgerline.rows.duck.Engine;
@@ -26,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes rows as Parquet files in scratch space, one partition in each. The files hold their partition columns too, so
- * each makes sense by itself. They carry no field ids: in a file that has any, Iceberg takes a column without one for
- * absent, and column mapping has none for an added column or for the members of arrays and maps.
+ * each makes sense by itself. Each gets field ids and checksums.
  */
 public final class FileWriter {
     /** A file is closed with the first row group that takes it past this size, unless the caller names another. */
@@ -87,7 +87,8 @@ public final class FileWriter {
         if (paths.isEmpty()) {
             return List.of();
         }
-        paths.parallelStream().forEach(WrittenFile::finish);
+        ColumnLookup columns = new ColumnLookup(table);
+        paths.parallelStream().forEach(path -> WrittenFile.finish(path, columns));
         List<Footer> footers =
                 Footer.read(table, paths, paths.stream().map(Path::toString).toList());
         ParquetGroup alike = Footer.group(engine, footers, FileScan.REMEDY).get(0);

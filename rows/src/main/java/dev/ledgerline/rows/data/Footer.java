@@ -1,7 +1,6 @@
 package dev.ledgerline.rows.data;
 
-import dev.ledgerline.api.schema.DataType;
-import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.duck.Engine;
@@ -105,27 +104,17 @@ public final class Footer {
 
     /** The leaves that have bounds, by their physical names in lower case. */
     private static Map<List<String>, Leaf> leavesByStoredPath(TableDefinition table) {
-        List<List<String>> stored = new ArrayList<>();
-        collectPaths(table.schema(), List.of(), stored);
         Map<List<String>, Leaf> leaves = new HashMap<>();
         for (Leaf leaf : table.leaves()) {
             if (leaf.type().isScalar()
                     && !table.partitionBy().contains(leaf.path().get(0))) {
-                leaves.put(stored.get(leaf.ordinal()), leaf);
+                leaves.put(
+                        Fields.along(table.schema(), leaf).stream()
+                                .map(field -> field.physicalName().toLowerCase(Locale.ROOT))
+                                .toList(),
+                        leaf);
             }
         }
         return leaves;
-    }
-
-    private static void collectPaths(List<Field> fields, List<String> parent, List<List<String>> paths) {
-        for (Field field : fields) {
-            List<String> path = new ArrayList<>(parent);
-            path.add(field.physicalName().toLowerCase(Locale.ROOT));
-            if (field.type() instanceof DataType.Struct struct) {
-                collectPaths(struct.fields(), path, paths);
-            } else {
-                paths.add(path);
-            }
-        }
     }
 }

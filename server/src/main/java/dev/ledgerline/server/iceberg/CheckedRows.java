@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
+import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.Hazard;
 import java.util.ArrayList;
 import java.util.HashMap;

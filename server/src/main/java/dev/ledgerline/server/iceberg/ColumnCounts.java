@@ -15,8 +15,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * How many columns a table had at each retained version from {@code first} to {@code last}, which is that version's
- * schema id. Columns are only added, so this holds for later versions too until the table has more. Immutable.
+ * How many leaves a table had at each retained version from {@code first} to {@code last}, which is that version's
+ * schema id. Leaves are only added, so this holds for later versions too until the table has more. Immutable.
  */
 record ColumnCounts(long first, long last, NavigableMap<Long, Integer> changes) {
     private static final int ENTRY_BYTES = 128;
@@ -31,7 +31,7 @@ record ColumnCounts(long first, long last, NavigableMap<Long, Integer> changes) 
         ColumnCounts known = cache.peek(key);
         if (known != null
                 && known.first <= first
-                && known.at(info.version()) == info.schema().size()) {
+                && known.at(info.version()) == info.definition().leaves().size()) {
             return known;
         }
         ColumnCounts read;
@@ -68,7 +68,9 @@ record ColumnCounts(long first, long last, NavigableMap<Long, Integer> changes) 
 
     static ColumnCounts unaltered(TableInfo info, long first) {
         return new ColumnCounts(
-                first, info.version(), new TreeMap<>(Map.of(first, info.schema().size())));
+                first,
+                info.version(),
+                new TreeMap<>(Map.of(first, info.definition().leaves().size())));
     }
 
     int at(long version) {

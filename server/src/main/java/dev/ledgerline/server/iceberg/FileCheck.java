@@ -17,6 +17,8 @@ import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.parquet.ColumnLookup;
+import dev.ledgerline.parquet.FileColumn;
 import dev.ledgerline.parquet.Hazard;
 import dev.ledgerline.parquet.Hazards;
 import dev.ledgerline.parquet.Int96Pages;
@@ -82,7 +84,7 @@ final class FileCheck {
         this.reader = reader;
         this.resources = resources;
         this.table = table;
-        columns = new ColumnLookup(table.definition(), new IcebergSchema(table.definition()));
+        columns = new ColumnLookup(table.definition());
         hazards = new Hazards(table.definition());
         schemaHash = table.schema().hashCode();
         List<DataType> partitionTypes =
@@ -296,7 +298,7 @@ final class FileCheck {
                     continue;
                 }
                 if (gaps == null || lastGood == null || !footer.isAlike(lastGood)) {
-                    FileColumn schema = FileColumn.of(footer.schema().iterator());
+                    FileColumn schema = FileColumn.of(footer.schema());
                     requireReadable(file, schema);
                     lastGood = footer;
                     gaps = columns.gaps(schema, hazards.of(footer));

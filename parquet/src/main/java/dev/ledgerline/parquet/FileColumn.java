@@ -1,4 +1,4 @@
-package dev.ledgerline.server.iceberg;
+package dev.ledgerline.parquet;
 
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -8,15 +8,29 @@ import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /** A node of a Parquet file's schema. The root stands for the whole row. */
-record FileColumn(String name, @Nullable Integer id, List<FileColumn> children) {
-    /** Takes one node and all below it from a schema that is stored depth first. */
-    static FileColumn of(Iterator<SchemaElement> schema) {
+public record FileColumn(SchemaElement element, List<FileColumn> children) {
+    /** The root of a schema that is stored depth first. */
+    public static FileColumn of(List<SchemaElement> schema) {
+        return of(schema.iterator());
+    }
+
+    /** Takes one node and all below it. */
+    private static FileColumn of(Iterator<SchemaElement> schema) {
         SchemaElement element = schema.next();
         List<FileColumn> children = new ArrayList<>();
         while (children.size() < element.getNum_children()) {
             children.add(of(schema));
         }
-        return new FileColumn(element.getName(), element.isSetField_id() ? element.getField_id() : null, children);
+        return new FileColumn(element, children);
+    }
+
+    String name() {
+        return element.getName();
+    }
+
+    @Nullable
+    Integer id() {
+        return element.isSetField_id() ? element.getField_id() : null;
     }
 
     /** Everything below this node, depth first. */
@@ -25,7 +39,7 @@ record FileColumn(String name, @Nullable Integer id, List<FileColumn> children) 
     }
 
     boolean hasIds() {
-        return descendants().anyMatch(column -> column.id != null);
+        return descendants().anyMatch(column -> column.id() != null);
     }
 
     /** A list's element. Older writers leave out the level between, which Parquet's rules tell by these signs. */
@@ -34,8 +48,9 @@ record FileColumn(String name, @Nullable Integer id, List<FileColumn> children) 
             return List.of();
         }
         FileColumn repeated = children.get(0);
-        boolean isElement =
-                repeated.children.size() != 1 || repeated.name.equals("array") || repeated.name.equals(name + "_tuple");
+        boolean isElement = repeated.children.size() != 1
+                || repeated.name().equals("array")
+                || repeated.name().equals(name() + "_tuple");
         return isElement ? children : repeated.children;
     }
 

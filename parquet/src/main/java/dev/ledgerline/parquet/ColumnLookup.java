@@ -1,16 +1,13 @@
-package dev.ledgerline.server.iceberg;
+package dev.ledgerline.parquet;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.schema.DataType;
-import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.parquet.Hazard;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * case. Iceberg goes by field id if the file has even one, and otherwise by exact name; what it does not find is null.
  * Its readers that ignore the name mapping number the columns of a file without ids from 1. Immutable.
  */
-final class ColumnLookup {
+public final class ColumnLookup {
     private final Set<Integer> ids = new HashSet<>();
     private final Expected row;
     private final List<Expected> columns;
@@ -50,29 +47,48 @@ final class ColumnLookup {
      * @param absent the partition columns that the file does not hold
      * @param hazards what readers would, although they find the column
      */
-    record Gaps(BitSet misplaced, BitSet absent, List<Hazard> hazards) {
+    public record Gaps(BitSet misplaced, BitSet absent, List<Hazard> hazards) {
         private static final int HAZARD_BYTES = 512;
 
-        Gaps with(List<Hazard> others) {
+        public Gaps with(List<Hazard> others) {
             return new Gaps(misplaced, absent, others);
         }
 
-        long bytes() {
+        public long bytes() {
             return ((long) misplaced.size() + absent.size()) / Byte.SIZE + (long) HAZARD_BYTES * hazards.size();
         }
     }
 
-    ColumnLookup(TableDefinition table, IcebergSchema schema) {
-        DataType type = new DataType.Struct(table.schema());
-        row = new Expected(
-                0, "", type, false, fields(table.schema(), schema.nameMapping(), table.partitionBy()), List.of());
+    public ColumnLookup(TableDefinition table) {
+        Map<String, Expected> fields = fields(table.nodes(), table.partitionBy());
+        row = new Expected(0, "", new DataType.Struct(table.schema()), false, fields, List.of());
         columns = table.schema().stream()
-                .map(column -> row.fields.get(column.physicalName().toLowerCase(Locale.ROOT)))
+                .map(column -> fields.get(column.physicalName()))
                 .toList();
     }
 
+    /**
+     * Gives a new file's fields their ids. A file that holds a field which the table lacks gets none at all: the table
+     * may gain that field, and Iceberg would then not find it among others that have ids.
+     */
+    void assignIds(FileColumn file) {
+        IdentityHashMap<FileColumn, Expected> byName = new IdentityHashMap<>();
+        pair(file, row, byName);
+        byName.remove(file);
+        if (file.descendants().allMatch(part -> !part.children().isEmpty() || byName.containsKey(part))) {
+            byName.forEach((part, expected) -> part.element().setField_id(expected.id));
+        }
+    }
+
+    /** Whether Iceberg would get anything wrong by the file's ids. */
+    public boolean hasForeignIds(FileColumn file) {
+        List<Hazard> members = new ArrayList<>();
+        findForeignMembers(file, members);
+        return misreading(file).isPresent() || !members.isEmpty();
+    }
+
     /** What Iceberg would get wrong by the file's ids, as the rest of a sentence that starts with the file's name. */
-    Optional<String> misreading(FileColumn file) {
+    public Optional<String> misreading(FileColumn file) {
         if (!file.hasIds()) {
             return Optional.empty();
         }
@@ -84,7 +100,7 @@ final class ColumnLookup {
                 .findFirst();
     }
 
-    Gaps gaps(FileColumn file, List<Hazard> ofValues) {
+    public Gaps gaps(FileColumn file, List<Hazard> ofValues) {
         boolean byId = file.hasIds();
         List<Hazard> hazards = new ArrayList<>(ofValues);
         if (byId) {
@@ -160,7 +176,7 @@ final class ColumnLookup {
         pairs.put(column, expected);
         if (expected.type instanceof DataType.Struct) {
             for (FileColumn child : column.children()) {
-                Expected field = expected.fields.get(child.name().toLowerCase(Locale.ROOT));
+                Expected field = expected.fields.get(child.name());
                 if (field != null) {
                     pair(child, field, pairs);
                 }
@@ -173,30 +189,30 @@ final class ColumnLookup {
         }
     }
 
-    private Map<String, Expected> fields(List<Field> fields, JsonNode mapping, List<String> partitionBy) {
-        Map<String, Expected> byName = new TreeMap<>();
-        for (int i = 0; i < fields.size(); i++) {
-            Field field = fields.get(i);
+    private Map<String, Expected> fields(List<FieldNode> nodes, List<String> partitionBy) {
+        Map<String, Expected> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (FieldNode node : nodes) {
             byName.put(
-                    field.physicalName().toLowerCase(Locale.ROOT),
-                    expected(field.type(), mapping.get(i), !partitionBy.contains(field.name())));
+                    node.field().physicalName(),
+                    expected(node, !partitionBy.contains(node.field().name())));
         }
         return byName;
     }
 
-    private Expected expected(DataType type, JsonNode mapping, boolean mustBeFound) {
-        int id = mapping.get("field-id").intValue();
-        ids.add(id);
-        JsonNode inner = mapping.path("fields");
-        List<Expected> members = new ArrayList<>();
-        if (type instanceof DataType.Array array) {
-            members.add(expected(array.elementType(), inner.get(0), false));
-        } else if (type instanceof DataType.Map map) {
-            members.add(expected(map.keyType(), inner.get(0), false));
-            members.add(expected(map.valueType(), inner.get(1), false));
-        }
-        Map<String, Expected> fields =
-                type instanceof DataType.Struct struct ? fields(struct.fields(), inner, List.of()) : Map.of();
-        return new Expected(id, mapping.get("names").get(0).textValue(), type, mustBeFound, fields, members);
+    private Expected expected(FieldNode node, boolean mustBeFound) {
+        ids.add(node.id());
+        DataType type = node.field().type();
+        boolean isStruct = type instanceof DataType.Struct;
+        return new Expected(
+                node.id(),
+                node.field().physicalName(),
+                type,
+                mustBeFound,
+                isStruct ? fields(node.children(), List.of()) : Map.of(),
+                isStruct
+                        ? List.of()
+                        : node.children().stream()
+                                .map(member -> expected(member, false))
+                                .toList());
     }
 }
