@@ -89,7 +89,7 @@ class DataFilesTest {
     }
 
     @Test
-    void mappedColumnsAreStoredUnderTheirPhysicalNamesWithoutIds() {
+    void mappedColumnsAreStoredUnderTheirPhysicalNamesWithTheirIds() {
         DataType stop = new DataType.Struct(
                 List.of(mapped("a", "b", 3, Primitive.INTEGER), mapped("b", "a", 4, Primitive.INTEGER)));
         TableDefinition table = TableDefinition.of(
@@ -103,7 +103,7 @@ class DataFilesTest {
 
         String path = Sql.text(files.get(0).path().toString());
         assertThat(rows(engine, "SELECT name, field_id FROM parquet_schema(" + path + ") WHERE field_id > 0"))
-                .isEmpty();
+                .containsExactlyInAnyOrder("(col-1, 1)", "(col-2, 2)", "(element, 1073741825)", "(b, 3)", "(a, 4)");
         assertThat(rows(engine, "SELECT \"col-2\"[1].b FROM read_parquet(" + path + ")"))
                 .containsExactly("(1,)");
         assertThat(rows(engine, FileScan.of(engine, table, files))).isEqualTo(rows(engine, select));

@@ -387,10 +387,16 @@ class StockSparkTest {
     }
 
     @Test
-    void theGenericReaderFailsOnStructsWithoutIdsAndReadsOtherCollections() throws Exception {
-        append("deep", parquet("""
+    void theGenericReaderFailsOnStructsOnlyInFilesWithoutIds() throws Exception {
+        Path input = parquet("""
                 SELECT array(1L, 2L) AS list, map('k', array(3L)) AS pairs,
-                  named_struct('x', 4L) AS box, array(named_struct('x', 5L)) AS boxes"""));
+                  named_struct('x', 4L) AS box, array(named_struct('x', 5L)) AS boxes""");
+        append("deep", input);
+        assertThat(read(generics("deep"), "box", "boxes"))
+                .singleElement()
+                .asString()
+                .contains("4", "5");
+        commitAsItIs("deep", input);
         Path table = folder.resolve("a store/deep");
 
         sameFromGenerics("deep", "list", "pairs");
@@ -400,9 +406,13 @@ class StockSparkTest {
     }
 
     @Test
-    void theGenericReaderFailsWhereAMappingIdIsNotThePosition() throws Exception {
+    void theGenericReaderFailsWhereAMappingIdIsNotThePositionInAFileWithoutIds() throws Exception {
         createMapped("renumbered", "id").alter(ADD_COLUMN);
         append("renumbered", parquet("SELECT 1L AS id, 'new' AS added"));
+
+        sameFromGenerics("renumbered", "id", "added");
+        String added = client.table("renumbered").describe().schema().get(1).physicalName();
+        commitAsItIs("renumbered", parquet("SELECT 2L AS `col-1`, 'old' AS `" + added + "`"));
 
         sameFromGenerics("renumbered", "id");
         assertGenericsFail(generics("renumbered").select("added"), folder.resolve("a store/renumbered"));
@@ -521,13 +531,16 @@ class StockSparkTest {
 
     @Test
     void theOneMetadataFileServesLaterVersions() throws IOException {
-        append("grown", parquet("SELECT named_struct('x', 1L) AS box, 2L AS part"), "part");
-        assertThat(same("SELECT * FROM grown")).hasSize(1);
+        Path withoutIds = parquet("SELECT named_struct('x', 1L) AS box, 2L AS part");
+        append("grown", withoutIds, "part");
+        Path beside = Files.move(withoutIds, folder.resolve("a store/grown/beside.parquet"));
+        rows.register("grown", List.of(beside.toString()), AppendOptions.DEFAULTS);
+        assertThat(same("SELECT * FROM grown")).hasSize(2);
         client.table("grown").alter(ADD_COLUMN);
         append("grown", parquet("SELECT named_struct('x', 3L) AS box, 4L AS part, 'new' AS added"));
 
         assertThat(fromSpark("SELECT box.x, added, _partition.part FROM grown"))
-                .containsExactly("[1, null, 2]", "[3, 'new', 4]");
+                .containsExactly("[1, null, 2]", "[1, null, 2]", "[3, 'new', 4]");
         try (Stream<Path> files = Files.list(folder.resolve("a store/grown/_ledgerline/iceberg"))) {
             assertThat(files).hasSize(2);
         }
@@ -802,7 +815,10 @@ class StockSparkTest {
             String metadata = parts.length == 1 ? "{}" : "{\"parquet.field.id\":" + parts[1] + "}";
             values.add(functions.lit(10L * (values.size() + 1)).as(parts[0], Metadata.fromJson(metadata)));
         }
-        Path written = parquet(spark.range(1).select(values.toArray(Column[]::new)));
+        return commitAsItIs(table, parquet(spark.range(1).select(values.toArray(Column[]::new))));
+    }
+
+    private static Path commitAsItIs(String table, Path written) throws IOException {
         Path file = Files.move(written, folder.resolve("a store/" + table + "/direct.parquet"));
         client.table(table).commit(Actions.of(List.of(DataFile.of("direct.parquet", Files.size(file))), List.of()));
         return file;
