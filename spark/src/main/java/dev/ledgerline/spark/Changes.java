@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +32,11 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
 
     /** The commits after {@code from}, up to the version of {@code table}, that changed rows and that {@code count}. */
     static Changes since(long from, TableRef table, Predicate<CommitInfo> count) {
+        return withRearrangements(from, table, commit -> commit.dataChange() && count.test(commit));
+    }
+
+    /** The same with those that only moved rows between files. */
+    static Changes withRearrangements(long from, TableRef table, Predicate<CommitInfo> count) {
         List<Stretch> found = new ArrayList<>();
         long next = table.version();
         while (next > from && found.size() <= MOST_STRETCHES_TO_COMPARE) {
@@ -40,7 +46,7 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
             }
             for (CommitInfo commit : page) {
                 next = commit.version() - 1;
-                if (commit.dataChange() && commit.added() + commit.removed() > 0 && count.test(commit)) {
+                if (commit.added() + commit.removed() > 0 && count.test(commit)) {
                     boolean joins = !found.isEmpty() && found.get(found.size() - 1).before == commit.version();
                     found.add(new Stretch(next, joins ? found.remove(found.size() - 1).last : commit.version()));
                 }
@@ -53,23 +59,45 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
         return commit.removed() == 0 && !READ_FIRST.contains(commit.operation());
     }
 
+    static boolean isInsertAfterReading(CommitInfo commit) {
+        return commit.added() > 0 && READ_FIRST.contains(commit.operation());
+    }
+
     boolean isEmpty() {
         return isKnown && stretches.isEmpty();
     }
 
-    /** @param where null is all files */
-    boolean mayTouch(@Nullable String where) {
-        return !isKnown
+    /**
+     * Whether they may have added or removed a file of these groups.
+     *
+     * @param where null is all files
+     */
+    boolean mayTouch(@Nullable String where, FileGroups groups) {
+        if (!isKnown || stretches.isEmpty()) {
+            return !isKnown;
+        }
+        // The condition may name a column that the first of these versions lacks.
+        String usable = where != null
+                        && columnsAt(stretches.get(stretches.size() - 1).before).equals(columnsAt(table.version()))
+                ? where
+                : null;
+        return (usable == null && groups.equals(FileGroups.ALL))
                 || stretches.stream()
-                        .anyMatch(some -> where == null || digest(some.before, where) != digest(some.last, where));
+                        .anyMatch(some -> digest(some.before, usable, groups) != digest(some.last, usable, groups));
     }
 
-    private long digest(long version, String where) {
+    private List<Field> columnsAt(long version) {
+        return table.client().describe(At.version(version)).schema();
+    }
+
+    private long digest(long version, @Nullable String where, FileGroups groups) {
         long sum = 0;
         try (Plan plan = table.client().plan(PlanRequest.where(where).at(At.version(version)))) {
             for (DataFile file : plan) {
-                sum += UUID.nameUUIDFromBytes(file.path().getBytes(StandardCharsets.UTF_8))
-                        .getLeastSignificantBits();
+                if (groups.holds(file.path())) {
+                    sum += UUID.nameUUIDFromBytes(file.path().getBytes(StandardCharsets.UTF_8))
+                            .getLeastSignificantBits();
+                }
             }
         }
         return sum;

@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.transport.Refusal;
@@ -55,6 +56,11 @@ record Commit(
             // After any other failure the commit may yet land, and would need its files.
             if (refusal.code() == ErrorCode.CONFLICT && !refusal.followsLostReply()) {
                 new TableStore(table).discard(written);
+                if (!effect.remedy().isEmpty()) {
+                    throw LedgerlineException.conflict(
+                            refusal.detail() + " " + effect.remedy(),
+                            refusal.currentVersion().orElse(table.version()));
+                }
             }
             throw refusal;
         }
@@ -89,7 +95,7 @@ record Commit(
                             effect.after(memory, table).stateIn(options));
             // A stream runs beside the program, like another writer.
             if (options.app() == null) {
-                memory.committed(result.version(), change.removeCount() > 0);
+                memory.committed(result.version(), effect.inserts(), change.removeCount() > 0);
             }
             return result;
         } finally {

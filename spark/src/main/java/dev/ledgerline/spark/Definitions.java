@@ -5,6 +5,8 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Periods;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.TableProperties;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -20,8 +22,11 @@ final class Definitions {
     private static final String RETENTION = "retention";
     private static final String CHECKPOINT_INTERVAL = "checkpointInterval";
 
-    /** Spark sets these unasked. */
-    private static final Set<String> IGNORED = Set.of(TableCatalog.PROP_OWNER, TableCatalog.PROP_PROVIDER);
+    /** Shown with the properties, for a job to state as its {@code readVersion}. */
+    static final String CURRENT_VERSION = "currentVersion";
+    /** Spark sets these unasked, or copies them into SHOW CREATE TABLE. */
+    private static final Set<String> IGNORED =
+            Set.of(TableCatalog.PROP_OWNER, TableCatalog.PROP_PROVIDER, CURRENT_VERSION);
 
     private Definitions() {}
 
@@ -37,9 +42,11 @@ final class Definitions {
         table.properties().forEach((key, value) -> {
             if (key.equals(RETENTION) || key.equals(CHECKPOINT_INTERVAL)) {
                 definition.put(key, value);
+            } else if (key.equals(TableProperties.ISOLATION)) {
+                definition.withObjectProperty("properties").put(key, value);
             } else if (!IGNORED.contains(key)) {
                 throw LedgerlineException.badRequest("A Ledgerline table has no property '" + key + "'. It has "
-                        + RETENTION + " and " + CHECKPOINT_INTERVAL + ".");
+                        + RETENTION + ", " + TableProperties.ISOLATION + " and " + CHECKPOINT_INTERVAL + ".");
             }
         });
         return Json.readRequest(Json.toBytes(definition), TableDefinition.class);
@@ -54,11 +61,11 @@ final class Definitions {
     }
 
     static Map<String, String> properties(TableDefinition table) {
-        return Map.of(
-                RETENTION,
-                Periods.text(table.retention()),
-                CHECKPOINT_INTERVAL,
-                String.valueOf(table.checkpointInterval()));
+        Map<String, String> all = new HashMap<>();
+        all.put(RETENTION, Periods.text(table.retention()));
+        all.put(CHECKPOINT_INTERVAL, String.valueOf(table.checkpointInterval()));
+        all.put(TableProperties.ISOLATION, table.properties().getOrDefault(TableProperties.ISOLATION, "default"));
+        return all;
     }
 
     /**
@@ -107,6 +114,12 @@ final class Definitions {
             } else if (change instanceof TableChange.SetProperty set
                     && set.property().equals(RETENTION)) {
                 request.put(RETENTION, set.value());
+            } else if (change instanceof TableChange.SetProperty set
+                    && set.property().equals(TableProperties.ISOLATION)) {
+                request.withObjectProperty("properties").put(set.property(), set.value());
+            } else if (change instanceof TableChange.RemoveProperty unset
+                    && unset.property().equals(TableProperties.ISOLATION)) {
+                request.withObjectProperty("properties").putNull(unset.property());
             } else {
                 throw refusalOf(change);
             }
@@ -122,7 +135,7 @@ final class Definitions {
                 change instanceof TableChange.ColumnChange one ? " of " + String.join(".", one.fieldNames()) : "";
         String remedy = change instanceof TableChange.UpdateColumnType ? " Cast new values to the column's type." : "";
         return LedgerlineException.badRequest(
-                "Ledgerline can add a whole column at the end, or set the retention. It cannot do this "
+                "Ledgerline can add a whole column at the end, or set the retention or the isolation. It cannot do this "
                         + change.getClass().getSimpleName() + column + "." + remedy);
     }
 }

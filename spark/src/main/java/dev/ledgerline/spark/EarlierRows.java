@@ -2,59 +2,137 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.LedgerlineException;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the running statement for rows that were made before it, where the plan does not show what they rest on.
+ * Checks the running statement for rows that the program may have collected from its target.
  *
- * <p>Untraced rows may or may not come from the target. Keeping what was written since would be wrong for new rows, and
- * removing it for old ones, so the statement is refused.
+ * <p>Nothing tells whether they were. Keeping what was written since would be wrong for new rows, and removing it for old
+ * ones, so the statement is refused where the two differ.
  */
 final class EarlierRows {
     private static final Set<String> ROUNDS = Set.of("overwrite", "merge");
 
+    /** At the version whose files the statement replaces. */
     private final TableRef table;
+
     private final TableMemory memory;
     private final List<TableMemory.Held> looks;
+    /** Those that the program had not repeated when it made the rows. */
+    private final List<TableMemory.Held> latest;
 
-    /** Many looks have been checked up to the same version. */
-    private final Map<Question, Changes> asked = new HashMap<>();
+    private record Kind(Source.Way way, @Nullable String where, boolean isUsed, boolean isLatest) {}
 
-    private record Question(long since, Source.Way way, boolean isUsed, boolean withAppends) {}
-
-    /** @param table at the version whose files the statement replaces */
-    EarlierRows(TableRef table) {
+    private EarlierRows(TableRef table, List<TableMemory.Held> looks, List<TableMemory.Held> latest) {
         this.table = table;
         this.memory = Provenance.memory(table);
-        this.looks = memory.behind(RunningStatement.untraced(table));
+        this.looks = looks;
+        this.latest = latest;
     }
 
-    /** For a statement that has read the files that it replaces. */
+    static EarlierRows none(TableRef table) {
+        return new EarlierRows(table, List.of(), List.of());
+    }
+
+    static EarlierRows behindFrames(TableRef table) {
+        List<Source.Untraced> rows = RunningStatement.untraced(table);
+        TableMemory memory = Provenance.memory(table);
+        return new EarlierRows(table, memory.behind(rows), memory.latestBehind(rows));
+    }
+
+    /**
+     * Literals are plain values, but for the list of a NOT IN on a column that the program has collected: such a
+     * statement takes every row that came later. Only other writers' commits count against it.
+     */
+    static EarlierRows behindListOfValuesToKeep(TableRef table) {
+        Set<String> columns = RunningStatement.columnsWithValuesToKeep();
+        if (columns.isEmpty()) {
+            return none(table);
+        }
+        List<TableMemory.Held> looks = Provenance.memoryUpToNow(table)
+                .latestBehind(List.of(new Source.Untraced(Source.Way.DRIVER, Long.MAX_VALUE)))
+                .stream()
+                .filter(held -> held.look().gaveAnyOf(columns))
+                .toList();
+        return new EarlierRows(table, looks, List.of());
+    }
+
+    /** For a statement that has read the files that it replaces. A program cannot know when an RDD has read its rows. */
     EarlierRows requireUnchanged() {
-        for (TableMemory.Held held : looks) {
-            if (changes(held, held.unchangedUntil, false).mayTouch(held.look().where())) {
-                throw refusal(held.look());
-            }
+        for (TableMemory.Held held : oldestOfEachKind()) {
+            boolean ownCount = held.look().way() == Source.Way.RDD;
+            require(
+                    held,
+                    commit -> !Changes.isAppend(commit) && (!isOwn(commit) || (ownCount && !isRound(commit, held))));
             held.unchangedUntil = Math.max(held.unchangedUntil, table.version());
         }
         return this;
     }
 
-    /** For a statement that removes the rows of {@code where} which it is not given. */
+    /** For an insert that looks at the table first, and would bring back what another has deleted. */
+    EarlierRows requireUnchangedByOthers() {
+        for (TableMemory.Held held : oldestOfEachKind()) {
+            require(held, commit -> !Changes.isAppend(commit) && !isOwn(commit));
+            if (held.look().way() == Source.Way.DRIVER) {
+                held.unchangedUntil = Math.max(held.unchangedUntil, table.version());
+            }
+        }
+        return this;
+    }
+
+    /**
+     * For a plain append, whose keys the program may have found absent. A read guards only the next one, so that a job
+     * which once looked at the table can go on appending.
+     */
+    void requireNoInserts() {
+        for (TableMemory.Held held : latest) {
+            if (!held.isAppendedAfter) {
+                require(held, commit -> !isOwn(commit) && Changes.isInsertAfterReading(commit));
+            }
+        }
+        latest.forEach(held -> held.isAppendedAfter = true);
+    }
+
+    private void require(TableMemory.Held held, Predicate<CommitInfo> noneThat) {
+        if (Changes.since(held.unchangedUntil, table, noneThat)
+                .mayTouch(held.look().where(), FileGroups.ALL)) {
+            throw refusal(held.look());
+        }
+    }
+
+    /** For an overwrite, which removes the rows of {@code where} that it is not given. */
     EarlierRows requireComplete(@Nullable String where) {
-        for (TableMemory.Held held : looks) {
-            Changes changes = changes(held, held.completeUntil, true);
-            if (changes.isEmpty()) {
-                held.completeUntil = Math.max(held.completeUntil, table.version());
-            } else if (changes.mayTouch(Read.both(where, held.look().where()))) {
+        for (TableMemory.Held held : oldestOfEachKind()) {
+            if (unseenBy(held).mayTouch(Read.both(where, held.look().where()), FileGroups.ALL)) {
                 throw refusal(held.look());
             }
         }
         return this;
+    }
+
+    /**
+     * For a rewrite of {@code files}, which must hold no rows that came after a read.
+     *
+     * @param upsertFrom if it only updates and inserts, the newest version that its source holds
+     */
+    void requireUnreached(FileSelection files, @Nullable Long upsertFrom) {
+        for (TableMemory.Held held : oldestOfEachKind()) {
+            if ((upsertFrom != null && upsertFrom <= held.look().version())
+                    || unseenBy(held).isEmpty()) {
+                continue;
+            }
+            // Any commit may have moved such rows into another file, but for the rounds that have passed this check.
+            Changes since = Changes.withRearrangements(
+                    held.completeUntil, table, commit -> !held.isUsed || !isOwn(commit) || isUnseen(commit, held));
+            if (since.mayTouch(Read.both(files.where(), held.look().where()), files.groups())) {
+                throw refusal(held.look());
+            }
+        }
     }
 
     /** Comes after the last check. */
@@ -62,29 +140,48 @@ final class EarlierRows {
         looks.forEach(held -> held.isUsed = true);
     }
 
-    private Changes changes(TableMemory.Held held, long since, boolean withAppends) {
-        return asked.computeIfAbsent(
-                new Question(since, held.look().way(), held.isUsed, withAppends),
-                question -> Changes.since(since, table, commit -> counts(commit, question)));
+    private Changes unseenBy(TableMemory.Held held) {
+        Changes changes = Changes.since(held.completeUntil, table, commit -> isUnseen(commit, held));
+        if (changes.isEmpty() && latest.contains(held)) {
+            held.completeUntil = Math.max(held.completeUntil, table.version());
+        }
+        return changes;
     }
 
-    /**
-     * A program knows what it has written since it collected rows. It cannot know when an RDD has read its own, but a loop
-     * of overwrites or merges must pass its earlier rounds.
-     */
-    private boolean counts(CommitInfo commit, Question question) {
-        boolean isEarlierRound = question.isUsed() && ROUNDS.contains(commit.operation());
-        return (question.withAppends() || !Changes.isAppend(commit))
-                && (!memory.isOwn(commit.version()) || (question.way() == Source.Way.RDD && !isEarlierRound));
+    private boolean isUnseen(CommitInfo commit, TableMemory.Held held) {
+        return !isOwn(commit)
+                || (!isRound(commit, held)
+                        && (held.look().way() == Source.Way.RDD
+                                || (latest.contains(held) && memory.isOwnInsert(commit.version()))));
+    }
+
+    private boolean isOwn(CommitInfo commit) {
+        return memory.isOwn(commit.version());
+    }
+
+    /** A loop of overwrites or merges must pass its earlier rounds. */
+    private static boolean isRound(CommitInfo own, TableMemory.Held held) {
+        return held.isUsed && ROUNDS.contains(own.operation());
+    }
+
+    /** What passes these passes the later ones, of which a job that polls has many. */
+    private List<TableMemory.Held> oldestOfEachKind() {
+        Set<Kind> seen = new HashSet<>();
+        return looks.stream()
+                .sorted(Comparator.comparingLong(held -> held.look().version()))
+                .filter(held ->
+                        seen.add(new Kind(held.look().way(), held.look().where(), held.isUsed, latest.contains(held))))
+                .toList();
     }
 
     private LedgerlineException refusal(Look look) {
         memory.refuse();
         return LedgerlineException.conflict(
                 "This application read " + table.name() + " at version " + look.version() + ", and that read is out of"
-                        + " date. Spark cannot tell whether these rows were made from it, so later writes might be lost."
-                        + " Nothing was committed. If they were, repeat that read and make them anew. If not, run"
-                        + " REFRESH TABLE on it and repeat the statement.",
+                        + " date. Spark cannot tell whether these rows were made from it, so later writes might be lost or"
+                        + " doubled. Nothing was committed. If they were, repeat that read and make them anew. If not, "
+                        + Isolation.howToState("none", table)
+                        + ". With a number in its place, that version is checked.",
                 table.version());
     }
 }

@@ -6,64 +6,68 @@ import dev.ledgerline.api.CommitOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a write does besides adding its files.
+ * What a write does besides adding its files, and what can stop it.
  *
  * @param operation its name in the table's history
- * @param read the files whose rows it depends on, if any. Only then can it conflict
  * @param replaced the files that it removes, as far as they are in {@code partitions}
- * @param passesOwn whether the commits of its own application cannot stop it
+ * @param inserts whether it may add rows that the table did not have
+ * @param read the files whose rows it depends on, if any. Only then can it conflict
+ * @param isSerializable whether appends since that read conflict too
+ * @param remedy what a conflict's message adds
  */
 record Effect(
         String operation,
-        @Nullable Read read,
         @Nullable FileSelection replaced,
         PartitionFilter partitions,
-        boolean passesOwn) {
+        boolean inserts,
+        @Nullable Read read,
+        boolean isSerializable,
+        String remedy,
+        @Nullable KeptRows kept) {
     /** The condition travels in a URL. Leaving it out only makes conflicts more likely. */
     private static final int LONGEST_STATED_CONDITION_BYTES = 1500;
 
+    private static final String APPEND = "append";
+
     static Effect append() {
-        return new Effect("append", null, null, PartitionFilter.ALL, false);
+        return new Effect(APPEND, null, PartitionFilter.ALL, true, null, false, "", null);
     }
 
     /** The first rows of a new table. They conflict with a replacement that has come in between. */
     static Effect filling() {
-        return new Effect("append", new Read(0, 0, null), null, PartitionFilter.ALL, false);
+        return append().from(new Read(0, 0, null), false);
     }
 
-    static Effect appendAfterReading(long version) {
-        return new Effect("merge", new Read(version, version, null), null, PartitionFilter.ALL, false);
+    static Effect replacing(String operation, FileSelection files, PartitionFilter partitions, boolean inserts) {
+        return new Effect(operation, files, partitions, inserts, Read.of(files), false, "", null);
     }
 
-    /** For rows that are known to come from {@code version} through a checkpoint or an RDD. */
-    static Effect appendOfKeptRows(long version) {
-        return new Effect("merge", new Read(version, version, null), null, PartitionFilter.ALL, true);
-    }
-
-    static Effect replacing(String operation, FileSelection files, PartitionFilter partitions) {
-        return new Effect(operation, Read.of(files), files, partitions, false);
-    }
-
+    /** An append that has read its table is a merge to other writers. */
     Effect alsoReading(Read more) {
-        return new Effect(operation, read == null ? more : read.and(more), replaced, partitions, passesOwn);
+        String name = operation.equals(APPEND) ? "merge" : operation;
+        Read all = read == null ? more : read.and(more);
+        return new Effect(name, replaced, partitions, inserts, all, isSerializable, remedy, kept);
     }
 
-    /**
-     * Moves the read past the application's own commits, if it may pass them. Once those have removed files, these rows
-     * may be the only copy of theirs, so nothing stops them.
-     */
+    Effect from(Read other, boolean serializable) {
+        return new Effect(operation, replaced, partitions, inserts, other, serializable, remedy, kept);
+    }
+
+    Effect checked(boolean serializable, String onConflict) {
+        return new Effect(operation, replaced, partitions, inserts, read, serializable, onConflict, kept);
+    }
+
+    Effect of(KeptRows rows) {
+        return new Effect(operation, replaced, partitions, inserts, read, isSerializable, remedy, rows);
+    }
+
+    /** Whether {@link #after} must know all commits of its own application. */
+    boolean passesOwn() {
+        return kept != null;
+    }
+
     Effect after(TableMemory memory, TableRef table) {
-        if (!passesOwn || read == null) {
-            return this;
-        }
-        if (memory.lastOwnRemoval() > read.oldest()) {
-            return append();
-        }
-        long own = Math.max(read.oldest(), memory.lastOwn());
-        Changes others = Changes.since(
-                read.oldest(), table.at(own), commit -> !memory.isOwn(commit.version()) && !Changes.isAppend(commit));
-        // If others have come between, the coordinator finds the conflict and words it.
-        return others.isEmpty() ? appendAfterReading(own) : this;
+        return kept == null || read == null ? this : kept.afterOwnCommits(this, read, memory, table);
     }
 
     CommitOptions stateIn(CommitOptions options) {
@@ -73,6 +77,8 @@ record Effect(
         }
         String where = read.where();
         boolean fits = where != null && where.getBytes(UTF_8).length <= LONGEST_STATED_CONDITION_BYTES;
-        return named.withReadVersion(read.oldest()).withWhere(fits ? where : null);
+        return named.withReadVersion(read.oldest())
+                .withWhere(fits ? where : null)
+                .withSerializable(isSerializable);
     }
 }

@@ -2,9 +2,9 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -154,7 +154,9 @@ final class LedgerlineTable
 
     @Override
     public Map<String, String> properties() {
-        return Definitions.properties(definition);
+        Map<String, String> all = new HashMap<>(Definitions.properties(definition));
+        all.put(Definitions.CURRENT_VERSION, Long.toString(ref.version()));
+        return all;
     }
 
     @Override
@@ -192,23 +194,7 @@ final class LedgerlineTable
 
     @Override
     public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-        return new LedgerlineWrite(this, info, this::appending);
-    }
-
-    /**
-     * Only a read that the rows are known to come from can stop an append. Spark runs a MERGE that only inserts as an
-     * append, which shows only in that it scans its own target.
-     */
-    private Effect appending() {
-        Read read = RunningStatement.versionsRead(ref).orElse(null);
-        if (read == null) {
-            return Effect.append();
-        }
-        // Kept rows may be the only copy of those that their application has removed, so only the scan can stop them.
-        boolean mayPutBack = Provenance.memory(ref).lastOwnRemoval() > read.oldest();
-        return RunningStatement.scanned(ref)
-                .map(scan -> Effect.appendAfterReading((mayPutBack ? scan : read).oldest()))
-                .orElseGet(() -> Effect.appendOfKeptRows(read.oldest()));
+        return new LedgerlineWrite(this, info, Transaction::append);
     }
 
     @Override
@@ -226,39 +212,7 @@ final class LedgerlineTable
 
     @Override
     public void deleteWhere(Predicate[] predicates) {
-        new Commit(ref, removing("delete", ref, predicates), List.of()).apply(CommitOptions.NONE);
-    }
-
-    /**
-     * If the new rows were made from this table, removes the files of the very version that they were made from. At any
-     * other, an append in between would be lost or doubled.
-     */
-    Effect overwriting(Predicate[] predicates) {
-        String where = new Conditions(layout).toSql(predicates);
-        Read read = RunningStatement.read(ref).orElse(null);
-        if (read == null) {
-            new EarlierRows(ref).requireComplete(where).letThrough();
-            return removing("overwrite", ref, predicates);
-        }
-        if (read.oldest() != read.newest()) {
-            throw LedgerlineException.conflict(
-                    "These rows were made from both version " + read.oldest() + " and version " + read.newest() + " of "
-                            + name() + ", so what was written in between would be lost or doubled. Nothing was"
-                            + " committed. Make them again from one version.",
-                    read.newest());
-        }
-        new EarlierRows(ref.at(read.oldest()))
-                .requireUnchanged()
-                .requireComplete(where)
-                .letThrough();
-        return removing("overwrite", ref.at(read.oldest()), predicates).alsoReading(read);
-    }
-
-    private Effect removing(String operation, TableRef version, Predicate[] predicates) {
-        String where = new Conditions(layout).toSql(predicates);
-        return Effect.replacing(
-                operation,
-                FileSelection.plan(version, where, CaseInsensitiveStringMap.empty()),
-                PartitionFilter.of(predicates, layout));
+        Effect effect = Transaction.on(this, CaseInsensitiveStringMap.empty()).remove(predicates);
+        new Commit(ref, effect, List.of()).apply(CommitOptions.NONE);
     }
 }

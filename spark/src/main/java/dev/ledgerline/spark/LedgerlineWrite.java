@@ -4,6 +4,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.vacuum.WrittenFolder;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
@@ -32,16 +33,17 @@ import org.jspecify.annotations.Nullable;
 final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistributionAndOrdering {
     private final LedgerlineTable table;
     private final LogicalWriteInfo info;
-    private final Supplier<Effect> effect;
+    private final Function<Transaction, Effect> effect;
     private final boolean overwrites;
 
     /** @param effect asked when a batch commits */
-    LedgerlineWrite(LedgerlineTable table, LogicalWriteInfo info, Supplier<Effect> effect) {
+    LedgerlineWrite(LedgerlineTable table, LogicalWriteInfo info, Function<Transaction, Effect> effect) {
         this(table, info, effect, false);
         Options.requireForWrite(info.options());
     }
 
-    private LedgerlineWrite(LedgerlineTable table, LogicalWriteInfo info, Supplier<Effect> effect, boolean overwrites) {
+    private LedgerlineWrite(
+            LedgerlineTable table, LogicalWriteInfo info, Function<Transaction, Effect> effect, boolean overwrites) {
         this.overwrites = overwrites;
         this.table = table;
         this.info = info;
@@ -62,7 +64,10 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
     @Override
     public WriteBuilder overwrite(Predicate[] predicates) {
         return new LedgerlineWrite(
-                table, info, () -> table.overwriting(new PlainPredicates(table.layout()).of(predicates)), true);
+                table,
+                info,
+                transaction -> transaction.overwrite(new PlainPredicates(table.layout()).of(predicates)),
+                true);
     }
 
     @Override
@@ -92,7 +97,8 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
 
     @Override
     public BatchWrite toBatch() {
-        return new Job();
+        Transaction transaction = Transaction.on(table, info.options());
+        return new Job(() -> effect.apply(transaction));
     }
 
     @Override
@@ -102,14 +108,20 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
                     "A stream can only append to a Ledgerline table. Use foreachBatch for anything else.");
         }
         Options.requireForStream(info.options());
-        return new Job();
+        return new Job(Effect::append);
     }
 
     private final class Job implements BatchWrite, StreamingWrite {
+        private final Supplier<Effect> effect;
+
         /** Once a commit has been tried, only that commit knows whether its files may be deleted. */
         private volatile @Nullable Long triedEpoch;
 
         private volatile @Nullable WrittenFolder folder;
+
+        Job(Supplier<Effect> effect) {
+            this.effect = effect;
+        }
 
         @Override
         public boolean useCommitCoordinator() {
@@ -148,7 +160,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
         public void commit(long epoch, WriterCommitMessage[] results) {
             triedEpoch = epoch;
             // A streaming query keeps its id in its checkpoint, across restarts.
-            new Commit(table.ref(), Effect.append(), Handle.among(results), folder)
+            new Commit(table.ref(), effect.get(), Handle.among(results), folder)
                     .apply(CommitOptions.NONE.withEpoch("spark-" + info.queryId(), epoch));
         }
 

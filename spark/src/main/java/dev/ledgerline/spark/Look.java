@@ -41,6 +41,10 @@ record Look(
         return (gave != Gave.UNKNOWN && query == earlier.query) || (gave == Gave.TABLE && hasColumns);
     }
 
+    boolean gaveAnyOf(Set<String> names) {
+        return gave != Gave.UNKNOWN && (columns == null || names.stream().anyMatch(columns::contains));
+    }
+
     Look ofAllFiles() {
         return new Look(way, version, null, null, 0, shape, Gave.UNKNOWN);
     }

@@ -111,6 +111,15 @@ final class Provenance extends SparkListener {
         return of(SparkSession.active().sparkContext()).memoryOf(table);
     }
 
+    /** With every read that has ended. */
+    static TableMemory memoryUpToNow(TableRef table) {
+        TableMemory memory = memory(table);
+        if (memory.isScanned()) {
+            catchUp(SparkSession.active().sparkContext());
+        }
+        return memory;
+    }
+
     private TableMemory memoryOf(TableRef table) {
         return memories.computeIfAbsent(table.identity(), unused -> new TableMemory());
     }
@@ -137,19 +146,6 @@ final class Provenance extends SparkListener {
         return known.sourcesOf(query.normalized());
     }
 
-    /** What is behind a part of a query, once the whole has been asked for. */
-    static Set<Source> ofPart(LogicalPlan part) {
-        return of(SparkSession.active().sparkContext()).sourcesOf(part);
-    }
-
-    /** Whether a part is known to hold rows that the program has handed in, and none that a stream or a table gave. */
-    static boolean isList(LogicalPlan part) {
-        Set<Source> sources = ofPart(part);
-        return !sources.isEmpty()
-                && sources.stream()
-                        .allMatch(source -> source instanceof Source.Untraced rows && rows.way() == Source.Way.DRIVER);
-    }
-
     /** The VALUES of a statement have a line in its text. */
     private static boolean isFromProgram(LeafNode leaf) {
         return leaf instanceof LocalRelation rows && rows.origin().line().isEmpty();
@@ -166,7 +162,7 @@ final class Provenance extends SparkListener {
         return Trees.nodes(query.normalized(), LogicalPlan.class).stream().anyMatch(Provenance::isRdd);
     }
 
-    static boolean isRdd(LogicalPlan step) {
+    private static boolean isRdd(LogicalPlan step) {
         return step instanceof LogicalRDD || step instanceof ExternalRDD;
     }
 
@@ -186,7 +182,8 @@ final class Provenance extends SparkListener {
 
     private Set<Source> sourcesOf(LogicalPlan query) {
         Set<Source> sources = new HashSet<>();
-        for (LeafNode leaf : Trees.nodes(query, LeafNode.class)) {
+        List<LeafNode> leaves = Trees.nodes(query, LeafNode.class);
+        for (LeafNode leaf : leaves) {
             if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof LedgerlineTable table) {
                 sources.add(table.ref());
             } else if (leaf instanceof LogicalRDD rows) {
@@ -198,6 +195,11 @@ final class Provenance extends SparkListener {
             }
         }
         sources.removeIf(source -> source instanceof TableRef table && table.isTimeTravel());
+        if (sources.stream().noneMatch(TableRef.class::isInstance)) {
+            sources.remove(new Source.Combined());
+        } else if (leaves.size() > 1) {
+            sources.add(new Source.Combined());
+        }
         return sources;
     }
 
@@ -222,6 +224,9 @@ final class Provenance extends SparkListener {
                 sources.add(new Source.Untraced(Source.Way.DRIVER, frameMadeAt));
             } else if (rdd instanceof SQLExecutionRDD query && !isNoted(query.sqlRDD())) {
                 sources.add(new Source.Untraced(Source.Way.RDD, rdd.id()));
+            }
+            if (rdd.dependencies().size() > 1) {
+                sources.add(new Source.Combined());
             }
             for (var parent : Trees.list(rdd.dependencies())) {
                 lineage.push(parent.rdd());
@@ -301,9 +306,7 @@ final class Provenance extends SparkListener {
             List<RDDInfo> lastJob = lastJobByExecution.remove(Long.toString(end.executionId()));
             if (end.executionFailure().isEmpty() && end.executionName().exists(MAKE_RDDS::contains)) {
                 // The plan has run, and gives the same RDD again.
-                note(
-                        end.qe().executedPlan().execute().id(),
-                        sourcesToNote(end.qe().normalized()));
+                note(end.qe().executedPlan().execute().id(), sourcesOf(end.qe().normalized()));
                 passDown(lastJob == null ? List.of() : lastJob);
             }
             if (end.executionFailure().isEmpty() && mayHandOverRows(end)) {
@@ -315,22 +318,6 @@ final class Provenance extends SparkListener {
                 }
             }
         }
-    }
-
-    /** Its plan will be out of sight when a statement takes its rows. */
-    private Set<Source> sourcesToNote(LogicalPlan query) {
-        Set<Source> sources = sourcesOf(query);
-        for (DataSourceV2Relation scan : Trees.nodes(query, DataSourceV2Relation.class)) {
-            if (scan.table() instanceof LedgerlineTable table
-                    && Read.among(table.ref(), sources.stream())
-                            .filter(read -> read.oldest() < read.newest())
-                            .isPresent()
-                    && new Absence(query, leaf -> Read.among(table.ref(), sourcesOf(leaf).stream()))
-                            .selectsRowsOfSource()) {
-                sources.add(new Source.Unmatched(table.ref()));
-            }
-        }
-        return sources;
     }
 
     private static boolean mayHandOverRows(SparkListenerSQLExecutionEnd end) {

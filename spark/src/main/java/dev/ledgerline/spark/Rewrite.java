@@ -62,7 +62,10 @@ final class Rewrite implements RowLevelOperation {
 
     @Override
     public NamedReference[] requiredMetadataAttributes() {
-        return groupColumn;
+        // A condition can name only the hidden columns that are asked for here.
+        return new NamedReference[] {
+            Expressions.column(FileColumns.of(table.layout()).file()), groupColumn[0]
+        };
     }
 
     @Override
@@ -77,7 +80,7 @@ final class Rewrite implements RowLevelOperation {
     private void fixSources(QueryExecution statement) {
         for (ReplaceData write : Trees.nodes(statement.normalized(), ReplaceData.class)) {
             if (equals(write.operation())) {
-                long version = TargetVersion.choose(table.ref(), write);
+                long version = TargetVersion.choose(table.ref());
                 FixedSources fixed = new FixedSources(statement.sparkSession(), this);
                 LogicalPlan plan = fixed.fix(statement.withCachedData().clone());
                 boolean moves = version != table.ref().version();
@@ -118,7 +121,7 @@ final class Rewrite implements RowLevelOperation {
     }
 
     /** Asked at the commit, when Spark has narrowed the scan. */
-    private Effect effect() {
+    private Effect effect(Transaction transaction) {
         PlanScan read = scan;
         FixedSources fixed = sources;
         if (fixed != null) {
@@ -128,24 +131,15 @@ final class Rewrite implements RowLevelOperation {
             throw LedgerlineException.badRequest("Spark ran this statement without the optimizer rule "
                     + Replanning.class.getName() + ", so its source may have varied. Nothing was committed.");
         }
-        EarlierRows earlier = new EarlierRows(table.ref()).requireUnchanged();
-        if (read != null && RunningStatement.changesRowsThatItsSourceLacks()) {
-            earlier.requireComplete(read.files().where());
-        }
-        earlier.letThrough();
-        Effect own = read == null ? withoutScan() : replacing(read.files());
-        return RunningStatement.read(table.ref()).map(own::alsoReading).orElse(own);
+        return transaction.rewrite(
+                command.name().toLowerCase(Locale.ROOT), read == null ? withoutScan() : read.files());
     }
 
     /** Spark plans no scan if it sees that no row would come out. What a DELETE puts out are the rows that stay. */
-    private Effect withoutScan() {
+    private @Nullable FileSelection withoutScan() {
         return command == Command.DELETE
-                ? replacing(FileSelection.plan(table.ref(), null, CaseInsensitiveStringMap.empty()))
-                : Effect.appendAfterReading(table.ref().version());
-    }
-
-    private Effect replacing(FileSelection files) {
-        return Effect.replacing(command.name().toLowerCase(Locale.ROOT), files, PartitionFilter.ALL);
+                ? FileSelection.plan(table.ref(), null, CaseInsensitiveStringMap.empty())
+                : null;
     }
 
     /** Reads all rows of its files, since they will be removed. Spark first tells it which groups hold a match. */

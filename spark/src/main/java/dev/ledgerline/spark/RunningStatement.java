@@ -1,18 +1,22 @@
 package dev.ledgerline.spark;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.expressions.In;
+import org.apache.spark.sql.catalyst.expressions.Not;
 import org.apache.spark.sql.catalyst.plans.logical.DropTable;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
-import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
+import scala.runtime.BoxedUnit;
 
 /** The statement that this thread of the driver is running. Spark tells a write nothing of where its rows came from. */
 final class RunningStatement {
@@ -52,12 +56,32 @@ final class RunningStatement {
                 .isPresent();
     }
 
-    /** Whether it is a MERGE with WHEN NOT MATCHED BY SOURCE. Spark lists its copying of untouched rows as one too. */
-    static boolean changesRowsThatItsSourceLacks() {
-        return Trees.nodes(find().orElseThrow().normalized(), MergeRows.class).stream()
-                .flatMap(merge -> Trees.list(merge.notMatchedBySourceInstructions()).stream())
-                .anyMatch(clause ->
-                        !(clause instanceof MergeRows.Keep keep && keep.context() instanceof MergeRows.Copy$));
+    /** Whether it is a MERGE that inserts, and has neither DELETE nor WHEN NOT MATCHED BY SOURCE. */
+    static boolean onlyUpdatesAndInserts() {
+        return insertsUnmatchedRows()
+                && Trees.nodes(find().orElseThrow().normalized(), MergeRows.class).stream()
+                        .allMatch(merge -> merge.matchedInstructions().forall(MergeRows.Keep.class::isInstance)
+                                && merge.notMatchedBySourceInstructions().forall(RunningStatement::isCopy));
+    }
+
+    /** Spark lists its copying of untouched rows as a clause. */
+    private static boolean isCopy(MergeRows.Instruction clause) {
+        return clause instanceof MergeRows.Keep keep && keep.context() instanceof MergeRows.Copy$;
+    }
+
+    /** The columns that the condition of a rewrite tests by NOT IN with a list. */
+    static Set<String> columnsWithValuesToKeep() {
+        Set<String> columns = new HashSet<>();
+        for (ReplaceData write : find().map(statement -> Trees.nodes(statement.normalized(), ReplaceData.class))
+                .orElse(List.of())) {
+            write.condition().foreach(test -> {
+                if (test instanceof Not not && not.child() instanceof In list) {
+                    Trees.list(list.references().toSeq()).forEach(column -> columns.add(column.name()));
+                }
+                return BoxedUnit.UNIT;
+            });
+        }
+        return columns;
     }
 
     /** Whether it is a MERGE that rewrites files and has WHEN NOT MATCHED THEN INSERT. */
@@ -72,43 +96,33 @@ final class RunningStatement {
      * version than the target's.
      */
     static Optional<Read> read(TableRef table) {
-        return versionsRead(table)
+        return Read.among(table, sources(table))
                 .map(read -> new Read(read.oldest(), read.newest(), Scans.where(find().orElseThrow(), table)));
     }
 
-    /** The same without a condition, which is known only once Spark has planned the statement. */
-    static Optional<Read> versionsRead(TableRef table) {
+    static boolean combinesRows(TableRef table) {
+        return sources(table).anyMatch(Source.Combined.class::isInstance);
+    }
+
+    private static Stream<Source> sources(TableRef table) {
         QueryExecution statement = find().orElseThrow();
-        return Read.among(
-                table,
-                Stream.concat(Stream.of(statement), feedingBatch(statement).stream())
-                        .flatMap(query -> Provenance.of(query, table).stream()));
+        return Stream.concat(Stream.of(statement), feedingBatch(statement).stream())
+                .flatMap(query -> Provenance.of(query, table).stream());
     }
 
-    /** The same for one leaf of its plan, once {@link #versionsRead(TableRef)} has been asked. */
-    static Optional<Read> versionsRead(TableRef table, LogicalPlan leaf) {
-        Stream<Source> fed = feedingBatch(find().orElseThrow()).filter(batch -> Provenance.isRdd(leaf)).stream()
-                .flatMap(batch -> Provenance.of(batch, table).stream())
-                // A checkpoint that is older than every read of the table holds nothing of it. Any other may be a
-                // batch.
-                .filter(source -> !(leaf instanceof LogicalRDD rows && source instanceof TableRef read)
-                        || Provenance.memory(read).wasScannedBefore(rows.rdd().id()));
-        return Read.among(table, Stream.concat(Provenance.ofPart(leaf).stream(), fed));
-    }
-
-    static boolean readsUnmatchedRows(TableRef table) {
-        return Provenance.of(find().orElseThrow(), table).stream()
-                .anyMatch(source ->
-                        source instanceof Source.Unmatched rows && rows.table().isSameTable(table));
-    }
-
-    /** The statement's rows of unknown origin. What a batch's RDD has read is known from its stream. */
+    /**
+     * The statement's rows of unknown origin. What a batch's RDD has read is known from its stream, but if that reads the
+     * table, so has an earlier batch that the program may have kept.
+     */
     static List<Source.Untraced> untraced(TableRef table) {
         QueryExecution statement = find().orElseThrow();
-        boolean isFed = feedingBatch(statement).isPresent();
+        boolean areRddsKnown = feedingBatch(statement)
+                .filter(batch ->
+                        Read.among(table, Provenance.of(batch, table).stream()).isEmpty())
+                .isPresent();
         return Provenance.of(statement, table).stream()
                 .flatMap(source -> source instanceof Source.Untraced rows ? Stream.of(rows) : null)
-                .filter(rows -> !isFed || rows.way() != Source.Way.RDD)
+                .filter(rows -> !areRddsKnown || rows.way() != Source.Way.RDD)
                 .toList();
     }
 

@@ -1,7 +1,7 @@
 package dev.ledgerline.spark;
 
 /** Where some of a query's rows come from. */
-sealed interface Source permits TableRef, Source.Untraced, Source.Unmatched {
+sealed interface Source permits TableRef, Source.Untraced, Source.Combined {
 
     /** How rows leave Spark's sight. */
     enum Way {
@@ -19,6 +19,6 @@ sealed interface Source permits TableRef, Source.Untraced, Source.Unmatched {
      */
     record Untraced(Way way, long madeAt) implements Source {}
 
-    /** A table whose rows a checkpoint or an RDD may hold because an earlier read lacked them. */
-    record Unmatched(TableRef table) implements Source {}
+    /** Marks rows that were made from a table and another input, as by a join. */
+    record Combined() implements Source {}
 }

@@ -58,7 +58,7 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
 
         @Override
         public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-            return new LedgerlineWrite(table, info, Effect::filling);
+            return new LedgerlineWrite(table, info, transaction -> Effect.filling());
         }
 
         /** Without rows there is no commit, so an ordinary empty table takes its place. */
@@ -107,7 +107,8 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
         @Override
         public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
             hasQuery = true;
-            return new LedgerlineWrite(table, info, () -> table.overwriting(new Predicate[0]));
+
+            return new LedgerlineWrite(table, info, transaction -> transaction.overwrite(new Predicate[0]));
         }
 
         @Override

@@ -4,21 +4,24 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * What this Spark application has seen of one table, and has committed to it.
  *
- * <p>Untraced rows may rest on any {@link Look} that came before their frame, unless the program had read the same again
- * by then.
+ * <p>Untraced rows may rest on any {@link Look} that came before their frame, even one that the program has repeated. A
+ * look ends when it is repeated after a write has passed it or was refused for it.
  */
 final class TableMemory {
     private static final int MOST_KEPT = 1000;
@@ -30,6 +33,10 @@ final class TableMemory {
         /** The version of the look that took its place. */
         private long replacedAt = Long.MAX_VALUE;
 
+        /** The version of the first look that gave the program the same again. */
+        private long repeatedAt = Long.MAX_VALUE;
+
+        volatile boolean isAppendedAfter;
         /** Whether an overwrite or a MERGE that may rest on it has been let through. */
         volatile boolean isUsed;
 
@@ -55,8 +62,8 @@ final class TableMemory {
             return later.version() > look.version()
                     && later.way() == look.way()
                     && (look.way() == Source.Way.RDD
-                            || later.givesAgain(look)
                             || (isUsed && later.query() == look.query())
+                            || ((isUsed || isRefused) && later.givesAgain(look))
                             || (isRefused && isRetry));
         }
     }
@@ -68,7 +75,9 @@ final class TableMemory {
 
     private final ReadWriteLock commits = new ReentrantReadWriteLock();
     private final Roaring64NavigableMap ownVersions = new Roaring64NavigableMap();
+    private final Roaring64NavigableMap ownInserts = new Roaring64NavigableMap();
     private long lastOwn;
+    private long lastOwnInsert;
     private long lastOwnRemoval;
 
     synchronized void scanning(long version, Source.Way way, long now) {
@@ -80,11 +89,6 @@ final class TableMemory {
             Map.Entry<Long, Long> first = versions.pollFirstEntry();
             versions.put(first.getKey(), versions.pollFirstEntry().getValue());
         }
-    }
-
-    /** Whether the table had been scanned when an RDD was made. */
-    synchronized boolean wasScannedBefore(int rdd) {
-        return newestScanned(Source.Way.RDD, rdd) != null;
     }
 
     private Map.@Nullable Entry<Long, Long> newestScanned(Source.Way way, long madeAt) {
@@ -101,8 +105,14 @@ final class TableMemory {
         for (Held held : looks) {
             if (held.look.equals(look)) {
                 held.replacedAt = Long.MAX_VALUE;
+                held.repeatedAt = Long.MAX_VALUE;
+                held.isAppendedAfter = false;
             } else if (held.yieldsTo(look, isRetry)) {
                 held.replacedAt = Math.min(held.replacedAt, look.version());
+            } else if (look.version() > held.look.version()
+                    && look.way() == held.look.way()
+                    && look.givesAgain(held.look)) {
+                held.repeatedAt = Math.min(held.repeatedAt, look.version());
             }
         }
         if (looks.stream().noneMatch(held -> held.look.equals(look))) {
@@ -113,10 +123,12 @@ final class TableMemory {
         }
     }
 
-    /** Gives up a look that was replaced, or else lets an older one stand for the newest. */
+    /** Gives up a look that was replaced or lies between two of its kind, or else lets an older one stand for the newest. */
     private void makeRoom() {
+        Set<Integer> queries = new HashSet<>();
         for (Held held : looks) {
-            if (held.replacedAt != Long.MAX_VALUE) {
+            if (held.replacedAt != Long.MAX_VALUE
+                    || (!queries.add(held.look.query()) && held.repeatedAt != Long.MAX_VALUE)) {
                 looks.remove(held);
                 return;
             }
@@ -135,17 +147,26 @@ final class TableMemory {
 
     /** The looks that these rows may have been made from. */
     synchronized List<Held> behind(Collection<Source.Untraced> rows) {
+        return behind(rows, held -> held.replacedAt);
+    }
+
+    /** Those of them that had not been repeated when the rows were made. */
+    synchronized List<Held> latestBehind(Collection<Source.Untraced> rows) {
+        return behind(rows, held -> Math.min(held.replacedAt, held.repeatedAt));
+    }
+
+    private List<Held> behind(Collection<Source.Untraced> rows, ToLongFunction<Held> end) {
         return looks.stream()
-                .filter(held -> rows.stream().anyMatch(some -> mayRestOn(some, held)))
+                .filter(held -> rows.stream().anyMatch(some -> mayRestOn(some, held, end.applyAsLong(held))))
                 .toList();
     }
 
-    private boolean mayRestOn(Source.Untraced rows, Held held) {
+    private boolean mayRestOn(Source.Untraced rows, Held held, long end) {
         Map.Entry<Long, Long> newest = newestScanned(rows.way(), rows.madeAt());
         return rows.way() == held.look.way()
                 && newest != null
                 && held.look.version() <= newest.getValue()
-                && newest.getValue() < held.replacedAt;
+                && newest.getValue() < end;
     }
 
     /** The program is being told that its looks are out of date, so they all end once it repeats one. */
@@ -162,9 +183,13 @@ final class TableMemory {
         return alone ? commits.writeLock() : commits.readLock();
     }
 
-    synchronized void committed(long version, boolean removes) {
+    synchronized void committed(long version, boolean inserts, boolean removes) {
         ownVersions.addLong(version);
         lastOwn = Math.max(lastOwn, version);
+        if (inserts) {
+            ownInserts.addLong(version);
+            lastOwnInsert = Math.max(lastOwnInsert, version);
+        }
         if (removes) {
             lastOwnRemoval = Math.max(lastOwnRemoval, version);
         }
@@ -172,6 +197,14 @@ final class TableMemory {
 
     synchronized boolean isOwn(long version) {
         return ownVersions.contains(version);
+    }
+
+    synchronized boolean isOwnInsert(long version) {
+        return ownInserts.contains(version);
+    }
+
+    synchronized long lastOwnInsert() {
+        return lastOwnInsert;
     }
 
     synchronized long lastOwn() {

@@ -4,10 +4,8 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.api.KnownBug;
 import java.util.List;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction2;
@@ -48,16 +46,32 @@ class BatchUpsertsTest extends OnSpark {
     }
 
     @Test
-    void aDeleteOfWhatTheBatchLacksSparesTheAppend() throws Exception {
+    void aDeleteOfWhatTheBatchLacksIsRefused() {
         String table = newTable();
 
-        afterAnAppendInABatch(table, "DELETE FROM " + table + " WHERE id NOT IN (SELECT id FROM batch)");
+        assertThatThrownBy(() -> afterAnAppendInABatch(
+                        table, "DELETE FROM " + table + " WHERE id NOT IN (SELECT id FROM batch)"))
+                .hasMessageContaining("out of date");
 
-        assertThat(ids(table)).containsExactly(1, 4);
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
     }
 
     @Test
-    void soDoesOneOfWhatTheBatchBeforeLacks() throws Exception {
+    void aPlainUpsertMatchesWhatWasAppendedDuringItsBatch() throws Exception {
+        String table = newTable();
+
+        afterAnAppendInABatch(
+                table,
+                "MERGE INTO " + table
+                        + " t USING (SELECT id + 3 id, part FROM batch) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *");
+
+        assertThat(rows("SELECT id FROM " + table + " WHERE part = 's'")).containsExactly("{\"id\":12}", "{\"id\":4}");
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7, 12);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void soIsOneOfWhatTheBatchBeforeLacks(int batchOfTheAppend) throws Exception {
         String table = newTable();
         String input = FOLDER.resolve(table + "-ticks").toString();
         spark.range(0, 2, 1, 2).toDF("tick").write().parquet(input);
@@ -65,14 +79,17 @@ class BatchUpsertsTest extends OnSpark {
             if (number == 0) {
                 batch.localCheckpoint().createOrReplaceGlobalTempView("batch_before");
                 batch.sparkSession().sql("UPDATE " + table + " SET part = 's' WHERE id = 1");
-            } else {
+            }
+            if (number == batchOfTheAppend) {
                 appendOutside(table, 4, "d");
+            }
+            if (number == 1) {
                 batch.sparkSession()
                         .sql("DELETE FROM " + table + " WHERE id NOT IN (SELECT id FROM global_temp.batch_before)");
             }
         };
 
-        spark.readStream()
+        var stream = spark.readStream()
                 .schema("tick BIGINT")
                 .option("maxFilesPerTrigger", 1)
                 .parquet(input)
@@ -81,8 +98,9 @@ class BatchUpsertsTest extends OnSpark {
                 .foreachBatch(write)
                 .option("checkpointLocation", input + "-checkpoint")
                 .trigger(Trigger.AvailableNow())
-                .start()
-                .awaitTermination();
+                .start();
+
+        assertThatThrownBy(stream::awaitTermination).hasMessageContaining("out of date");
 
         assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
     }
@@ -137,13 +155,14 @@ class BatchUpsertsTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-harmless-statements-get-conflict")
-    void aLookupForOneKeyIsNotStoppedByAnother() {
+    void aLookupForOneKeyIsNotStoppedByAnother() throws Exception {
         String table = newTable();
         String update =
                 "UPDATE " + table + " t SET part = (SELECT max(part) FROM batch b WHERE b.id = t.id) WHERE id = 1";
 
-        assertThatCode(() -> afterAnAppendInABatch(table, update)).doesNotThrowAnyException();
+        afterAnAppendInABatch(table, update);
+
+        assertThat(number("SELECT id FROM " + table + " WHERE part = 's'")).isOne();
     }
 
     private static void afterAnAppendInABatch(String table, String statement) throws Exception {

@@ -265,7 +265,7 @@ class ExactValuesTest extends OnSpark {
         FileSelection tooMany = FileSelection.plan(table.ref(), null, CaseInsensitiveStringMap.empty());
         PartitionFilter nulls = PartitionFilter.of(new Predicate[] {new IsNull("region").toV2()}, table.layout());
 
-        new Commit(table.ref(), Effect.replacing("delete", tooMany, nulls), List.of()).apply(CommitOptions.NONE);
+        new Commit(table.ref(), Effect.replacing("delete", tooMany, nulls, false), List.of()).apply(CommitOptions.NONE);
 
         assertThat(rows("SELECT id FROM ledger.own")).containsExactly("{\"id\":1}");
     }

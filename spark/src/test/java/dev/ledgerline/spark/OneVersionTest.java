@@ -1,5 +1,7 @@
 package dev.ledgerline.spark;
 
+import static dev.ledgerline.spark.Jobs.assertRefused;
+import static dev.ledgerline.spark.Jobs.runOnceItSaysThatItsRowsArePlainValues;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.assertConflict;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
@@ -141,15 +143,17 @@ class OneVersionTest extends OnSpark {
         sql("CACHE TABLE " + table);
         appendOutside(table, 4, "d");
 
-        spark.table(table)
+        var merge = spark.table(table)
                 .filter("id <> 7")
                 .toDF("k", "p")
                 .mergeInto(table, expr("id = k"))
                 .whenNotMatchedBySource()
-                .delete()
-                .merge();
+                .delete();
+
+        assertRefused(table, merge::merge);
 
         sql("UNCACHE TABLE " + table);
+        merge.merge();
         assertThat(ids(table)).containsExactly(1, 3, 4);
     }
 
@@ -165,9 +169,9 @@ class OneVersionTest extends OnSpark {
         appendOutside(table, 4, "d");
         sql("ALTER TABLE " + table + " ADD COLUMN added INT");
 
-        sql(statement.formatted(table));
+        runOnceItSaysThatItsRowsArePlainValues(table, () -> sql(statement.formatted(table)));
 
-        assertThat(ids(table)).containsExactly(1, 3, 4);
+        assertThat(ids(table)).containsExactly(1, 3);
     }
 
     @ParameterizedTest
@@ -177,7 +181,9 @@ class OneVersionTest extends OnSpark {
         String table = withCheckpoint("id = 7");
         appendOutside(table, 7, "d");
 
-        sql("DELETE FROM " + table + " WHERE id IN (SELECT id FROM kept) AND " + more.formatted(table));
+        runOnceItSaysThatItsRowsArePlainValues(
+                table,
+                () -> sql("DELETE FROM " + table + " WHERE id IN (SELECT id FROM kept) AND " + more.formatted(table)));
 
         assertThat(ids(table)).containsExactly(1, 3);
     }
@@ -187,14 +193,13 @@ class OneVersionTest extends OnSpark {
             strings = {
                 "LEFT JOIN kept k ON f.id = k.id",
                 "ANTI JOIN kept k ON f.id = k.id",
-                "WHERE id NOT IN (SELECT id FROM kept)",
-                "JOIN %s x ON f.id = x.id LEFT JOIN kept k ON f.id = k.id"
+                "WHERE id NOT IN (SELECT id FROM kept)"
             })
     void anUpsertFromAnOlderSourceMatchesAppendedRows(String join) throws Exception {
         String table = withCheckpoint("id <> 7");
         appendOutside(table, 4, "d");
 
-        sql("MERGE INTO " + table + " t USING (SELECT f.* FROM VALUES (4, 'e') f(id, part) " + join.formatted(table)
+        sql("MERGE INTO " + table + " t USING (SELECT f.* FROM VALUES (4, 'e') f(id, part) " + join
                 + ") s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *");
 
         assertThat(rows("SELECT part FROM " + table + " WHERE id = 4")).containsExactly("{\"part\":\"e\"}");
@@ -225,7 +230,10 @@ class OneVersionTest extends OnSpark {
         spark.range(2).localCheckpoint().createOrReplaceTempView("held");
         appendOutside(table, 7, "d");
 
-        sql("DELETE FROM " + table + " WHERE id IN (SELECT id FROM kept) AND id NOT IN (SELECT id FROM held)");
+        runOnceItSaysThatItsRowsArePlainValues(
+                table,
+                () -> sql("DELETE FROM " + table
+                        + " WHERE id IN (SELECT id FROM kept) AND id NOT IN (SELECT id FROM held)"));
 
         assertThat(ids(table)).containsExactly(1, 3);
     }
@@ -247,9 +255,8 @@ class OneVersionTest extends OnSpark {
                         Actions.streamed(sink -> sink.add(DataFile.of(file.getName(), file.length()))),
                         CommitOptions.NONE.withOperation("update"));
 
-        sql("DELETE FROM ledger.labelled WHERE id NOT IN (SELECT id FROM kept)");
-
-        assertThat(ids("ledger.labelled")).containsExactly(1, 4);
+        assertRefused(
+                "ledger.labelled", () -> sql("DELETE FROM ledger.labelled WHERE id NOT IN (SELECT id FROM kept)"));
     }
 
     @Test
@@ -267,9 +274,9 @@ class OneVersionTest extends OnSpark {
     @Test
     void aJobSeesItsOwnInsertsOrIsRefused() throws Exception {
         String alone = withCheckpoint("id <> 7");
-        sql(
-                "INSERT INTO " + alone + " VALUES (5, 'a')",
-                "DELETE FROM " + alone + " WHERE id NOT IN (SELECT id FROM kept)");
+        sql("INSERT INTO " + alone + " VALUES (5, 'a')");
+        runOnceItSaysThatItsRowsArePlainValues(
+                alone, () -> sql("DELETE FROM " + alone + " WHERE id NOT IN (SELECT id FROM kept)"));
         assertThat(ids(alone)).containsExactly(1, 3);
 
         String shared = withCheckpoint("id <> 7");

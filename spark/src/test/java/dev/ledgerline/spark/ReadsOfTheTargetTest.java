@@ -1,19 +1,30 @@
 package dev.ledgerline.spark;
 
+import static dev.ledgerline.spark.Jobs.assertRefused;
+import static dev.ledgerline.spark.Jobs.clientOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
@@ -82,7 +93,21 @@ class ReadsOfTheTargetTest extends OnSpark {
     }
 
     static void appendOutside(String table, int id, String part) throws Exception {
-        product.output("append", table.substring("ledger.".length()), fileOf(id, part));
+        MessageType columns = MessageTypeParser.parseMessageType("message row { optional int32 id; }");
+        String name = UUID.randomUUID() + ".parquet";
+        Path file = Path.of(clientOf(table).describe().location(), name);
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                .withType(columns)
+                .build()) {
+            writer.write(new SimpleGroup(columns).append("id", id));
+        }
+        String stats =
+                "{\"numRecords\":1,\"minValues\":{\"id\":%d},\"maxValues\":{\"id\":%1$d},\"nullCount\":{\"id\":0}}"
+                        .formatted(id);
+        DataFile added = DataFile.of(name, Files.size(file))
+                .withPartitionValues(Map.of("part", part))
+                .withStats(stats);
+        clientOf(table).commit(Actions.of(List.of(added), List.of()));
     }
 
     static void mergeOutside(String table, int id, String part) throws Exception {
@@ -112,7 +137,6 @@ class ReadsOfTheTargetTest extends OnSpark {
     void anOverwriteFromOtherRowsOrFromAnEarlierVersionRemovesAll(Detour detour) {
         String table = newTable();
         Dataset<Row> past = detour.of(spark.sql("SELECT * FROM " + table + " VERSION AS OF 1 WHERE id = 1"));
-        assertThat(ids(table)).hasSize(4);
         Dataset<Row> other = detour.of(spark.sql("SELECT 9 id, 'z' part"));
 
         sql("INSERT INTO " + table + " VALUES (4, 'd')");
@@ -122,16 +146,13 @@ class ReadsOfTheTargetTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-stale-rows-that-pass-for-new")
-    void anOverwriteFromCollectedRowsKeepsWhatWasAppendedSince() {
+    void anOverwriteFromCollectedRowsLosesNoAppendOfItsOwnApplication() {
         String table = newTable();
         Dataset<Row> read = spark.table(table).filter("id <> 7");
         Dataset<Row> rows = spark.createDataFrame(read.collectAsList(), read.schema());
-
         sql("INSERT INTO " + table + " VALUES (4, 'd')");
-        rows.write().mode("overwrite").saveAsTable(table);
 
-        assertThat(ids(table)).containsExactly(1, 3, 4);
+        assertRefused(table, () -> rows.write().mode("overwrite").saveAsTable(table));
     }
 
     @Test
@@ -163,7 +184,6 @@ class ReadsOfTheTargetTest extends OnSpark {
 
     @ParameterizedTest
     @EnumSource(names = {"RDD", "CHECKPOINT"})
-    @KnownBug("spark-stale-rows-that-pass-for-new")
     void twoPlainAppendsOfAnAbsentKeyNeverLeaveItTwice(Detour detour) {
         String table = newTable();
         String absent = "SELECT * FROM (SELECT 9 id, 'z' part) ANTI JOIN " + table + " USING (id)";

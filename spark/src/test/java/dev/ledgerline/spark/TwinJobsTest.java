@@ -1,10 +1,11 @@
 package dev.ledgerline.spark;
 
+import static dev.ledgerline.spark.Jobs.absentKey;
+import static dev.ledgerline.spark.Jobs.runOnceItSaysThatItsRowsArePlainValues;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.mergeOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
-import static dev.ledgerline.spark.UnguardedRowsTest.absentKey;
 import static dev.ledgerline.spark.UntracedRowsTest.overwrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +16,7 @@ import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
 
-/** Ordinary jobs that look like those of {@link UnguardedRowsTest} to the connector. No guard may stop them. */
+/** Ordinary jobs that look like those of {@link StaleRowsTest} to the connector. Each has a way on. */
 class TwinJobsTest extends OnSpark {
     @Test
     void aCopyInFilesUndoesABadLoad() throws Exception {
@@ -36,7 +37,7 @@ class TwinJobsTest extends OnSpark {
                 spark.table(table).collectAsList(), spark.table(table).schema());
         sql("INSERT INTO " + table + " VALUES (4, 'd')");
 
-        overwrite(table, before);
+        runOnceItSaysThatItsRowsArePlainValues(table, () -> overwrite(table, before));
 
         assertThat(ids(table)).containsExactly(1, 3, 7, 7);
     }
@@ -50,7 +51,10 @@ class TwinJobsTest extends OnSpark {
                 .filter(row -> row.getInt(0) != 4)
                 .toList();
 
-        overwrite(table, spark.createDataFrame(wanted, spark.table(table).schema()));
+        runOnceItSaysThatItsRowsArePlainValues(
+                table,
+                () -> overwrite(
+                        table, spark.createDataFrame(wanted, spark.table(table).schema())));
 
         assertThat(ids(table)).containsExactly(1, 3, 7, 7);
     }
@@ -63,7 +67,7 @@ class TwinJobsTest extends OnSpark {
         Dataset<Row> unrelated = Detour.RDD_WITHOUT_A_QUERY.of(absentKey(8, other));
         mergeOutside(table, 9, "z");
 
-        unrelated.write().insertInto(table);
+        runOnceItSaysThatItsRowsArePlainValues(table, () -> unrelated.write().insertInto(table));
 
         assertThat(ids(table)).containsExactly(1, 3, 7, 7, 8, 9);
     }
@@ -79,7 +83,8 @@ class TwinJobsTest extends OnSpark {
         programsList(1, 3);
         appendOutside(table, 4, "d");
 
-        sql("DELETE FROM " + table + " WHERE id NOT IN (SELECT id FROM listed)");
+        runOnceItSaysThatItsRowsArePlainValues(
+                table, () -> sql("DELETE FROM " + table + " WHERE id NOT IN (SELECT id FROM listed)"));
 
         assertThat(ids(table)).containsExactly(1, 3);
     }
@@ -91,8 +96,11 @@ class TwinJobsTest extends OnSpark {
         programsList(1, 3, 7);
         product.output("delete", table.substring("ledger.".length()), "--where", "id = 3");
 
-        sql("MERGE INTO " + table
-                + " t USING listed s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id, part) VALUES (s.id, 'c')");
+        runOnceItSaysThatItsRowsArePlainValues(
+                table,
+                () -> sql(
+                        "MERGE INTO " + table
+                                + " t USING listed s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id, part) VALUES (s.id, 'c')"));
 
         assertThat(ids(table)).containsExactly(1, 3, 7, 7);
     }
@@ -103,9 +111,25 @@ class TwinJobsTest extends OnSpark {
         Dataset<Row> first = absentKey(8, table).localCheckpoint();
         absentKey(9, table).localCheckpoint().write().insertInto(table);
 
-        first.write().insertInto(table);
+        runOnceItSaysThatItsRowsArePlainValues(table, () -> first.write().insertInto(table));
 
         assertThat(ids(table)).containsExactly(1, 3, 7, 7, 8, 9);
+    }
+
+    @Test
+    void anUpsertByDeleteAndAppendPassesOthersAppends() throws Exception {
+        String table = newTable();
+        Dataset<Row> successors = spark.table(table)
+                .join(spark.sql("SELECT 3 id"), "id")
+                .selectExpr("id + 5 id", "part")
+                .localCheckpoint();
+        appendOutside(table, 4, "d");
+        sql("DELETE FROM " + table + " WHERE id = 3");
+        appendOutside(table, 5, "d");
+
+        successors.write().insertInto(table);
+
+        assertThat(ids(table)).containsExactly(1, 4, 5, 7, 7, 8);
     }
 
     @Test
@@ -115,7 +139,7 @@ class TwinJobsTest extends OnSpark {
         sql("DELETE FROM " + table + " WHERE part = 'c'");
         mergeOutside(table, 9, "z");
 
-        successors.write().insertInto(table);
+        runOnceItSaysThatItsRowsArePlainValues(table, () -> successors.write().insertInto(table));
 
         assertThat(ids(table)).containsExactly(1, 7, 7, 8, 9);
     }

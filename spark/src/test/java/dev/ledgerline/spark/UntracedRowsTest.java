@@ -1,11 +1,11 @@
 package dev.ledgerline.spark;
 
+import static dev.ledgerline.spark.Jobs.absentKey;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.assertConflict;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.mergeOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
-import static dev.ledgerline.spark.UnguardedRowsTest.absentKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
@@ -148,14 +148,17 @@ class UntracedRowsTest extends OnSpark {
     }
 
     @Test
-    void aReadThatRowsAreNotKnownToComeFromStopsNoAppend() throws Exception {
+    void aReadGuardsOnlyTheNextAppendAndOnlyAgainstOthersMerges() throws Exception {
         String table = newTable();
         spark.table(table).explain();
+        appendOutside(table, 4, "d");
+        product.output("delete", table.substring("ledger.".length()), "--where", "id = 7");
+        unrelatedRdd().write().insertInto(table);
         mergeOutside(table, 1, "z");
 
         unrelatedRdd().write().insertInto(table);
 
-        assertThat(ids(table)).containsExactly(1, 3, 7, 7, 9);
+        assertThat(ids(table)).containsExactly(1, 3, 4, 9, 9);
     }
 
     @Test
@@ -347,6 +350,23 @@ class UntracedRowsTest extends OnSpark {
         assertThat(rows("SELECT part FROM " + table + " WHERE id = 1")).containsExactly("{\"part\":\"a+\"}");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM %s WHERE id IN (4, 7)",
+                "DELETE FROM %s WHERE id > 3",
+                "DELETE FROM %s WHERE part NOT IN ('a', 'c') OR id = 7"
+            })
+    void aSelectStopsNoStatementWithPlainValues(String delete) throws Exception {
+        String table = newTable();
+        assertThat(ids(table)).hasSize(4);
+        appendOutside(table, 4, "d");
+
+        sql(delete.formatted(table), "INSERT INTO " + table + " VALUES (2, 'a')");
+
+        assertThat(ids(table)).containsExactly(1, 2, 3);
+    }
+
     @Test
     void whatCannotBeLostStopsNoOverwrite() throws Exception {
         String table = newTable();
@@ -357,6 +377,7 @@ class UntracedRowsTest extends OnSpark {
 
         assertThat(ids(table)).containsExactly(9);
         sql("INSERT INTO " + table + " VALUES (5, 'a')", "DELETE FROM " + table + " WHERE id = 9");
+        assertThat(ids(table)).containsExactly(5);
         overwrite(table, newRow(table));
 
         appendOutside(table, 6, "d");

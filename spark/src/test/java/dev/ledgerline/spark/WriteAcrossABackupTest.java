@@ -36,7 +36,7 @@ class WriteAcrossABackupTest extends OnSpark {
                 CaseInsensitiveStringMap.empty(),
                 Optional.empty(),
                 Optional.empty());
-        BatchWrite job = new LedgerlineWrite(table, info, Effect::append).toBatch();
+        BatchWrite job = new LedgerlineWrite(table, info, transaction -> Effect.append()).toBatch();
         WriterCommitMessage[] results = {oneRowOf(job)};
 
         FileUtils.moveDirectory(folder.toFile(), FOLDER.resolve("replaced-old").toFile());

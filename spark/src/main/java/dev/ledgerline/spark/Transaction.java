@@ -1,0 +1,151 @@
+package dev.ledgerline.spark;
+
+import dev.ledgerline.api.LedgerlineException;
+import java.util.Optional;
+import org.apache.spark.sql.connector.expressions.filter.Predicate;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what the running statement's commit is checked against, by the rule in docs/engines.md.
+ *
+ * <p>The transaction begins at the oldest version that the statement's rows rest on: one that it scans, one that the
+ * program states, or one that Spark's lineage shows behind a checkpoint or an RDD. The coordinator checks the commits
+ * from there on. {@link EarlierRows} has the reads that rows may rest on unseen.
+ */
+record Transaction(LedgerlineTable table, Isolation isolation) {
+
+    static Transaction on(LedgerlineTable table, CaseInsensitiveStringMap options) {
+        return new Transaction(table, Isolation.of(table, options));
+    }
+
+    /** Spark runs a MERGE that only inserts as an append, which shows only in that it scans its own target. */
+    Effect append() {
+        TableRef target = table.ref();
+        Read scan = RunningStatement.scanned(target).orElse(null);
+        if (scan == null) {
+            earlierRows(target).requireNoInserts();
+        } else {
+            earlierRows(target).requireUnchangedByOthers().letThrough();
+        }
+        Read read = read().orElse(null);
+        Effect append = checked(Effect.append(), read);
+        boolean isKept =
+                isolation.followsEarlierReads() && read != null && (scan == null || read.oldest() < scan.oldest());
+        return isKept ? append.of(new KeptRows(scan, RunningStatement.combinesRows(target))) : append;
+    }
+
+    /**
+     * If the new rows were made from this table, removes the files of the very version that they were made from. At any
+     * other, an append in between would be lost or doubled.
+     */
+    Effect overwrite(Predicate[] predicates) {
+        Read read = read().orElse(null);
+        if (read != null && read.oldest() != read.newest() && isolation.readVersion() == null) {
+            throw LedgerlineException.conflict(
+                    "These rows were made from both version " + read.oldest() + " and version " + read.newest() + " of "
+                            + table.name() + ", so what was written in between would be lost or doubled. Nothing was"
+                            + " committed. Make them again from one version.",
+                    read.newest());
+        }
+        TableRef version = read == null ? table.ref() : table.ref().at(read.newest());
+        FileSelection files = filesOf(version, predicates);
+        EarlierRows earlier = earlierRows(version);
+        if (read != null) {
+            earlier.requireUnchanged();
+        }
+        earlier.requireComplete(files.where()).letThrough();
+        return checked(
+                Effect.replacing("overwrite", files, PartitionFilter.of(predicates, table.layout()), true), read);
+    }
+
+    /** A DELETE of whole files. */
+    Effect remove(Predicate[] predicates) {
+        FileSelection files = filesOf(table.ref(), predicates);
+        if (isolation.followsEarlierReads()) {
+            EarlierRows.behindListOfValuesToKeep(table.ref()).requireUnreached(files, null);
+        }
+        return checked(Effect.replacing("delete", files, PartitionFilter.of(predicates, table.layout()), false), null);
+    }
+
+    /**
+     * A MERGE, UPDATE or DELETE runs on the present rows. Appends since an earlier read can count as coming after it only
+     * if it leaves them alone, or is a plain upsert, which sets its keys whoever has added them.
+     *
+     * @param files those that it rewrites, or null if it has scanned none and only inserts
+     */
+    Effect rewrite(String operation, @Nullable FileSelection files) {
+        TableRef target = table.ref();
+        Read read = read().orElse(null);
+        EarlierRows earlier = earlierRows(target).requireUnchanged();
+        if (files != null && isolation.followsEarlierReads()) {
+            // A source that holds two versions can pick out the rows between them, so its upsert is not plain.
+            Long upsertFrom =
+                    RunningStatement.onlyUpdatesAndInserts() ? Long.valueOf(read == null ? 0 : read.newest()) : null;
+            if (read != null && (upsertFrom == null || read.oldest() < upsertFrom)) {
+                requireUnreached(files, read.oldest());
+            }
+            earlier.requireUnreached(files, upsertFrom);
+            EarlierRows.behindListOfValuesToKeep(target).requireUnreached(files, null);
+        }
+        earlier.letThrough();
+        return checked(
+                files == null
+                        ? Effect.append().alsoReading(new Read(target.version(), target.version(), null))
+                        : Effect.replacing(
+                                operation, files, PartitionFilter.ALL, RunningStatement.insertsUnmatchedRows()),
+                read);
+    }
+
+    private void requireUnreached(FileSelection files, long since) {
+        TableRef target = files.table();
+        if (!Changes.since(since, target, commit -> true).isEmpty()
+                && Changes.withRearrangements(since, target, commit -> true).mayTouch(files.where(), files.groups())) {
+            throw LedgerlineException.conflict(
+                    "This statement would rewrite rows that were written after version " + since + " of "
+                            + target.name() + ", so its read of that version is out of date. Nothing was committed. "
+                            + remedy(),
+                    target.version());
+        }
+    }
+
+    /** What the statement's queries have read of the table, apart from the files that it rewrites. */
+    private Optional<Read> read() {
+        TableRef target = table.ref();
+        Optional<Read> all = RunningStatement.read(target);
+        if (isolation.followsEarlierReads()) {
+            return all;
+        }
+        // The program answers for the age of its earlier rows. With a version, they still show which files it has read.
+        Optional<Read> scan = RunningStatement.scanned(target);
+        Read versions = scan.orElse(new Read(target.version(), target.version(), null));
+        return all.filter(unused -> scan.isPresent() || isolation.readVersion() != null)
+                .map(read -> new Read(versions.oldest(), versions.newest(), read.where()));
+    }
+
+    private EarlierRows earlierRows(TableRef version) {
+        return isolation.followsEarlierReads() ? EarlierRows.behindFrames(version) : EarlierRows.none(version);
+    }
+
+    private FileSelection filesOf(TableRef version, Predicate[] predicates) {
+        return FileSelection.plan(
+                version, new Conditions(table.layout()).toSql(predicates), CaseInsensitiveStringMap.empty());
+    }
+
+    private Effect checked(Effect effect, @Nullable Read read) {
+        Effect all = read == null ? effect : effect.alsoReading(read);
+        Long stated = isolation.readVersion();
+        if (stated != null) {
+            Read own = all.read();
+            return all.alsoReading(new Read(stated, stated, own == null ? null : own.where()))
+                    .checked(true, "Read " + table.name() + " again, and state that version as the readVersion.");
+        }
+        boolean isEarlier = read != null && read.oldest() < table.ref().version();
+        return all.checked(isolation.isSerializable(), isEarlier ? remedy() : "");
+    }
+
+    private String remedy() {
+        return "Make its checkpoint, cache or RDD anew, or read the table in the statement itself. To take those rows as"
+                + " plain values, " + Isolation.howToState("none", table.ref()) + ".";
+    }
+}
