@@ -7,11 +7,11 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.TableClient;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.Set;
 import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
+import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.StagedTable;
 import org.apache.spark.sql.connector.catalog.StagingTableCatalog;
@@ -42,6 +42,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         }
         this.name = name;
         this.cluster = new Cluster(urls, options.get("token"));
+        LedgerlineExtensions.addIfMissing(SparkSession.active());
     }
 
     @Override
@@ -52,13 +53,9 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     @Override
     public Identifier[] listTables(String[] namespace) throws NoSuchNamespaceException {
         requireNone(namespace);
-        return tableNames().stream()
+        return cluster.client().tables().stream()
                 .map(table -> Identifier.of(namespace, table))
                 .toArray(Identifier[]::new);
-    }
-
-    List<String> tableNames() {
-        return cluster.client().tables();
     }
 
     private static void requireNone(String[] namespace) throws NoSuchNamespaceException {
@@ -74,6 +71,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
 
     @Override
     public Table loadTable(Identifier table, Set<TableWritePrivilege> privileges) throws NoSuchTableException {
+        Replanning.install();
         return load(table, LedgerlineTable.Purpose.WRITE);
     }
 

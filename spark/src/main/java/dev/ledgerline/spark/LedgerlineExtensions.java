@@ -1,16 +1,54 @@
 package dev.ledgerline.spark;
 
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
+import org.apache.spark.sql.catalyst.analysis.Analyzer;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.internal.SessionState;
 import scala.runtime.BoxedUnit;
 
 /** Spark finds this by itself, if it has the connector's jar when the session starts. */
 public final class LedgerlineExtensions implements SparkSessionExtensionsProvider {
+    private static final Set<SparkSessionExtensions> EXTENDED = Collections.newSetFromMap(new WeakHashMap<>());
+
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
-        extensions.injectOptimizerRule(session -> new TargetCopies());
-        extensions.injectOptimizerRule(session -> new TableListing());
-        extensions.injectPostHocResolutionRule(EvolvedSources::new);
+        extend(extensions);
         return BoxedUnit.UNIT;
+    }
+
+    private static synchronized void extend(SparkSessionExtensions extensions) {
+        if (EXTENDED.add(extensions)) {
+            extensions.injectOptimizerRule(session -> new TargetCopies());
+            extensions.injectPostHocResolutionRule(EvolvedSources::new);
+            extensions.injectParser((session, parser) -> new EmptyNamespaceParser(parser));
+        }
+    }
+
+    /**
+     * For a session that has got the jar by ADD JAR. Its optimizer asks for the extensions' rules each time, but its
+     * analyzer and its parser were built once, and Spark has no way to add to them but their fields.
+     */
+    static synchronized void addIfMissing(SparkSession session) {
+        extend(session.extensions());
+        SessionState state = session.sessionState();
+        Analyzer analyzer = state.analyzer();
+        if (analyzer.postHocResolutionRules().exists(EvolvedSources.class::isInstance)) {
+            return;
+        }
+        try {
+            FieldUtils.writeField(
+                    analyzer,
+                    "postHocResolutionRules",
+                    analyzer.postHocResolutionRules().appended(new EvolvedSources(session)),
+                    true);
+            FieldUtils.writeField(state, "sqlParser", new EmptyNamespaceParser(state.sqlParser()), true);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
     }
 }

@@ -1,14 +1,18 @@
 package dev.ledgerline.spark;
 
 import org.apache.spark.sql.ExperimentalMethods;
+import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 
 /**
  * An optimizer rule that starts a {@link Rewrite} over with its {@link FixedSources}. A catalog can add a rule only to
- * the optimizer's end, where the copies of a source are no longer alike. It leaves all other plans alone.
+ * the optimizer's end, where the copies of a source are no longer alike. It also clears the way for a DELETE of all rows, and
+ * leaves all other plans alone.
  */
 final class Replanning extends Rule<LogicalPlan> {
     private static final Replanning RULE = new Replanning();
@@ -25,6 +29,13 @@ final class Replanning extends Rule<LogicalPlan> {
 
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
+        // Spark takes only a bare scan here, but itself puts a projection on one whose columns are reordered or padded.
+        if (plan instanceof DeleteFromTable delete
+                && delete.table() instanceof Project columns
+                && columns.child() instanceof DataSourceV2ScanRelation scan
+                && scan.scan() instanceof PlanScan) {
+            return new DeleteFromTable(scan, delete.condition());
+        }
         return Trees.nodes(plan, ReplaceData.class).stream()
                 .flatMap(
                         write -> write.operation() instanceof Rewrite rewrite ? rewrite.takeFixedPlan().stream() : null)

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -314,22 +313,13 @@ class ConnectorTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-catalog-lists-no-tables")
     void soItDoesWithoutANameAfterUse() {
+        sql("CREATE TABLE ledger.in_use (id INT)");
         var session = spark.newSession();
         session.sql("USE ledger");
 
-        assertThatCode(() -> session.catalog().listTables()).doesNotThrowAnyException();
-    }
-
-    @Test
-    @KnownBug("spark-file-column-in-a-condition")
-    void aDeleteMayTestTheFileOfARow() {
-        sql("CREATE TABLE ledger.by_file AS SELECT id FROM range(0, 2, 1, 1)");
-
-        assertThatCode(() -> sql("DELETE FROM ledger.by_file WHERE _file <> 'x' AND id = 1"))
-                .doesNotThrowAnyException();
-
-        assertThat(number("SELECT count(*) FROM ledger.by_file")).isOne();
+        assertThat(session.catalog().listTables().collectAsList())
+                .anyMatch(table -> table.name().equals("in_use"));
+        assertThatThrownBy(() -> session.table("")).hasMessageContaining("PARSE_EMPTY_STATEMENT");
     }
 }

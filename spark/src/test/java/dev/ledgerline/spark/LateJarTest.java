@@ -3,7 +3,6 @@ package dev.ledgerline.spark;
 import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.ledgerline.api.KnownBug;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.junit.jupiter.api.Test;
@@ -12,10 +11,9 @@ import scala.Option;
 import scala.collection.immutable.Map;
 import scala.collection.immutable.Map$;
 
-/** A session that gets the connector by {@code ADD JAR} has its catalog, but not its extension. */
+/** A session that gets the connector by {@code ADD JAR} lacks its extension until it uses its catalog. */
 class LateJarTest extends OnSpark {
     @Test
-    @KnownBug("spark-aggregate-correlated-by-an-inequality")
     void anAggregateMayReferToTheOuterRowByAnInequality() {
         assertWorksWithoutTheExtension(
                 "late_delete",
@@ -24,7 +22,6 @@ class LateJarTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-schema-evolution-from-its-target")
     void aFrameOfTheTableItselfAddsAColumn() {
         assertWorksWithoutTheExtension("late_merge", session -> session.table("ledger.late_merge")
                 .selectExpr("id + 1 id", "'x' note")
@@ -37,9 +34,12 @@ class LateJarTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-catalog-lists-no-tables")
     void theSessionsCatalogListsTheTables() {
         assertWorksWithoutTheExtension("late_list", session -> session.catalog().listTables("ledger", "late_list"));
+        assertWorksWithoutTheExtension("late_use", session -> {
+            session.sql("USE ledger");
+            session.catalog().listTables();
+        });
     }
 
     private static void assertWorksWithoutTheExtension(String table, ThrowingConsumer<SparkSession> statement) {
