@@ -32,6 +32,8 @@ public final class SteadyClock {
     }
 
     /**
+     * One moment by three clocks.
+     *
      * @param machineMillis what the machine's clock shows
      * @param upMillis monotonic time, which goes on during a suspension
      */

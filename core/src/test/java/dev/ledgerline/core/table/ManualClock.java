@@ -14,7 +14,7 @@ public final class ManualClock implements Platform {
     private final Random random;
     private final Map<Duration, Runnable> duringSleep = new ConcurrentHashMap<>();
     private volatile long errorMillis;
-    private volatile long suspendedMillis;
+    private final AtomicLong suspendedMillis = new AtomicLong();
     private boolean movesInSleep = true;
 
     public ManualClock(long seed) {
@@ -43,17 +43,17 @@ public final class ManualClock implements Platform {
 
     /** Lets time pass that the monotonic clock does not count. */
     public void suspendFor(Duration duration) {
-        suspendedMillis += duration.toMillis();
+        suspendedMillis.addAndGet(duration.toMillis());
     }
 
     @Override
     public long suspendedMillis() {
-        return suspendedMillis;
+        return suspendedMillis.get();
     }
 
     @Override
     public long nowMillis() {
-        return millis.get() + suspendedMillis + errorMillis;
+        return millis.get() + suspendedMillis.get() + errorMillis;
     }
 
     @Override
