@@ -3,6 +3,7 @@ package dev.ledgerline.cli;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.command.ColumnNames;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -10,19 +11,14 @@ import java.util.regex.Pattern;
 
 /** Reads columns as they are typed on a command line: {@code day date, price decimal(10,2)}. */
 final class Columns {
-    static final String HELP = "Names and types, such as 'day date, id long, price decimal(10,2)'.";
+    static final String HELP = "Names and types, such as 'day date, id long, \"Net kg\" decimal(10,2)'.";
 
-    private static final Pattern COMMA_OUTSIDE_PARENTHESES = Pattern.compile(",(?![^(]*\\))");
-    private static final Pattern COLUMN = Pattern.compile("(.+?)[\\s:]+(\\w+\\s*(?:\\(.*\\))?)");
+    private static final Pattern COLUMN = Pattern.compile("(.+?)[\\s:]+(\\w+\\s*(?:\\([^(]*\\))?)", Pattern.DOTALL);
 
     private Columns() {}
 
     static List<Field> parse(String text) {
-        return COMMA_OUTSIDE_PARENTHESES
-                .splitAsStream(text)
-                .map(String::strip)
-                .map(Columns::parseOne)
-                .toList();
+        return ColumnNames.split(text).stream().map(Columns::parseOne).toList();
     }
 
     private static Field parseOne(String text) {
@@ -30,7 +26,15 @@ final class Columns {
         if (!column.matches()) {
             throw LedgerlineException.badRequest("'" + text + "' is not a column's name and type, such as 'id long'.");
         }
+        String name = column.group(1);
+        if (name.contains(".") && !ColumnNames.isQuoted(name)) {
+            throw LedgerlineException.badRequest(
+                    ("'%1$s' names a field of a struct, and only 'create --definition' can declare those. For a column"
+                                    + " with a dot in its name, write \"%1$s\" in quotes.")
+                            .formatted(name));
+        }
         return Field.of(
-                column.group(1), DataType.parse(column.group(2).replace(" ", "").toLowerCase(Locale.ROOT)));
+                ColumnNames.name(name),
+                DataType.parse(column.group(2).replace(" ", "").toLowerCase(Locale.ROOT)));
     }
 }

@@ -38,6 +38,11 @@ public final class StoredColumn {
                 leaf -> leaf.form() == StoredScalar.Form.WIDE_DECIMAL || leaf.form() == StoredScalar.Form.UNSUPPORTED);
     }
 
+    /** What the first leaf stands for that means more than Parquet's schema says, if there is any. */
+    public Optional<String> notedType() {
+        return firstOf(leaf -> leaf.meaning().kind() != Meaning.Kind.AS_STORED);
+    }
+
     /** Whether its type allows nothing but nulls. */
     public boolean isVoid() {
         return type().isScalar() && leaves.get(0).form() == StoredScalar.Form.NULLS;

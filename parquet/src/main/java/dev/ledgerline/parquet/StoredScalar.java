@@ -14,8 +14,13 @@ import org.apache.parquet.format.Type;
  *
  * @param type the nearest of the types that tables have
  * @param name what messages call the stored type
+ * @param meaning what its writer noted beside the schema, where that is heeded
  */
-public record StoredScalar(SchemaElement element, DataType type, Form form, String name) {
+public record StoredScalar(SchemaElement element, DataType type, Form form, String name, Meaning meaning) {
+    private StoredScalar(SchemaElement element, DataType type, Form form, String name) {
+        this(element, type, form, name, Meaning.AS_STORED);
+    }
+
     /** What it takes to get a value of the nearest type from the one that DuckDB reads. */
     public enum Form {
         /** Nothing. */
@@ -28,6 +33,10 @@ public record StoredScalar(SchemaElement element, DataType type, Form form, Stri
         NANOSECONDS,
         /** A decimal of over 38 digits, which DuckDB would round to a double. It is read as its digits. */
         WIDE_DECIMAL,
+        /** A cast to text. */
+        TIME_OF_DAY,
+        /** What its {@link Meaning} says. */
+        NOTED,
         /** The type of a column that has no values. */
         NULLS,
         /** No table can hold it. */
@@ -61,14 +70,20 @@ public record StoredScalar(SchemaElement element, DataType type, Form form, Stri
                         element,
                         logical.getTIMESTAMP().getUnit(),
                         logical.getTIMESTAMP().isIsAdjustedToUTC());
-            case TIME ->
-                time(
-                        element,
-                        logical.getTIME().getUnit().isSetNANOS()
-                                || logical.getTIME().isIsAdjustedToUTC());
+            case TIME -> time(element);
             case UNKNOWN -> new StoredScalar(element, Primitive.STRING, Form.NULLS, "null");
             default -> unsupported(element, logical.getSetField().name());
         };
+    }
+
+    /** The leaf as its writer meant it. */
+    StoredScalar meaning(Meaning noted) {
+        if (noted.kind() == Meaning.Kind.OTHER) {
+            return new StoredScalar(element, Primitive.STRING, Form.UNSUPPORTED, noted.name(), noted);
+        }
+        return form == Form.PLAIN && noted.kind().storedAs.contains(type)
+                ? new StoredScalar(element, noted.kind().type, Form.NOTED, noted.name(), noted)
+                : this;
     }
 
     /** Whether other engines read it as its nearest type. */
@@ -125,7 +140,7 @@ public record StoredScalar(SchemaElement element, DataType type, Form form, Stri
             case UINT_64 -> whole(element, 64, false);
             // Parquet defines its older kinds of timestamp as UTC, where DuckDB takes them for local times.
             case TIMESTAMP_MILLIS, TIMESTAMP_MICROS -> plain(element, Primitive.TIMESTAMP);
-            case TIME_MILLIS, TIME_MICROS -> time(element, false);
+            case TIME_MILLIS, TIME_MICROS -> time(element);
             default -> unsupported(element, element.getConverted_type().name());
         };
     }
@@ -162,16 +177,18 @@ public record StoredScalar(SchemaElement element, DataType type, Form form, Stri
     }
 
     private static StoredScalar timestamp(SchemaElement element, TimeUnit unit, boolean isUtc) {
+        if (element.getType() != Type.INT64) {
+            return unsupported(element, "timestamp of over 64 bits");
+        }
         DataType type = isUtc ? Primitive.TIMESTAMP : Primitive.TIMESTAMP_NTZ;
         return unit.isSetNANOS()
                 ? new StoredScalar(element, type, Form.NANOSECONDS, "timestamp in nanoseconds")
                 : plain(element, type);
     }
 
-    private static StoredScalar time(SchemaElement element, boolean hasZoneOrNanoseconds) {
-        return hasZoneOrNanoseconds
-                ? unsupported(element, "time of day with a zone or with nanoseconds")
-                : new StoredScalar(element, Primitive.STRING, Form.WIDENED, "time of day");
+    /** Whether it is marked as UTC tells nothing, since many writers mark every time so. */
+    private static StoredScalar time(SchemaElement element) {
+        return new StoredScalar(element, Primitive.STRING, Form.TIME_OF_DAY, "time of day");
     }
 
     private static StoredScalar plain(SchemaElement element, DataType type) {

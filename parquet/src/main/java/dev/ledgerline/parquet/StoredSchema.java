@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.parquet.format.ConvertedType;
@@ -20,14 +21,31 @@ public final class StoredSchema {
     private final List<Integer> fieldIds = new ArrayList<>();
     private final List<StoredScalar> leaves = new ArrayList<>();
     private final Set<String> withBareLists = new HashSet<>();
+    private final Set<SchemaElement> unknown;
+    private List<Meaning> ofColumn = List.of();
     private boolean sawBareList;
 
+    /** By Parquet's own types, as engines read a table's files. */
     public StoredSchema(List<SchemaElement> depthFirst) {
+        this(depthFirst, Map.of(), Set.of());
+    }
+
+    /**
+     * As the writer meant them.
+     *
+     * @param meanings from {@link Meaning#notedIn}
+     * @param unknown the elements that have lost an annotation which is newer than this reader
+     */
+    public StoredSchema(
+            List<SchemaElement> depthFirst, Map<String, List<Meaning>> meanings, Set<SchemaElement> unknown) {
+        this.unknown = unknown;
         elements = depthFirst.iterator();
         for (int left = elements.next().getNum_children(); left > 0; left--) {
             leaves.clear();
             sawBareList = false;
-            Field field = field();
+            SchemaElement column = elements.next();
+            ofColumn = meanings.getOrDefault(column.getName(), List.of());
+            Field field = field(column);
             if (sawBareList) {
                 withBareLists.add(field.name());
             }
@@ -71,6 +89,12 @@ public final class StoredSchema {
                 || (element.isSetLogicalType() && element.getLogicalType().isSetLIST());
     }
 
+    public static boolean isMap(SchemaElement element) {
+        return element.getConverted_type() == ConvertedType.MAP
+                || element.getConverted_type() == ConvertedType.MAP_KEY_VALUE
+                || (element.isSetLogicalType() && element.getLogicalType().isSetMAP());
+    }
+
     /** Old writers repeat a list's element itself, with no group around it. */
     public static boolean wrapsElement(SchemaElement entry) {
         return entry.getNum_children() == 1
@@ -79,7 +103,10 @@ public final class StoredSchema {
     }
 
     private Field field() {
-        SchemaElement element = elements.next();
+        return field(elements.next());
+    }
+
+    private Field field(SchemaElement element) {
         DataType type = type(element);
         if (element.isSetField_id() && element.getField_id() >= 0) {
             fieldIds.add(element.getField_id());
@@ -89,21 +116,29 @@ public final class StoredSchema {
         return Field.of(element.getName(), repeated ? new DataType.Array(type, true) : type);
     }
 
+    private Meaning meaningOf(SchemaElement leaf) {
+        if (!leaf.isSetConverted_type() && unknown.contains(leaf)) {
+            return Meaning.of(Meaning.Kind.OTHER, "Parquet type newer than this release");
+        }
+        return leaves.size() < ofColumn.size() ? ofColumn.get(leaves.size()) : Meaning.AS_STORED;
+    }
+
     private DataType type(SchemaElement element) {
         if (element.getNum_children() == 0) {
-            StoredScalar leaf = StoredScalar.of(element);
+            StoredScalar leaf = StoredScalar.of(element).meaning(meaningOf(element));
             leaves.add(leaf);
             return leaf.type();
         }
-        ConvertedType annotation = element.getConverted_type();
         LogicalType logical = element.isSetLogicalType() ? element.getLogicalType() : new LogicalType();
         if (isList(element)) {
             SchemaElement entry = elements.next();
             return new DataType.Array(wrapsElement(entry) ? field().type() : type(entry), true);
         }
-        if (annotation == ConvertedType.MAP || annotation == ConvertedType.MAP_KEY_VALUE || logical.isSetMAP()) {
-            elements.next();
-            return new DataType.Map(field().type(), field().type(), true);
+        if (isMap(element)) {
+            // A map may have no values, and is then a list of its keys.
+            return elements.next().getNum_children() == 1
+                    ? new DataType.Array(field().type(), true)
+                    : new DataType.Map(field().type(), field().type(), true);
         }
         int firstLeaf = leaves.size();
         List<Field> fields = new ArrayList<>();

@@ -54,7 +54,7 @@ public final class Append {
             List<Path> foreign = existing == null ? files : copyOwn(engine, existing, files, writer, written);
             Source source = Source.read(engine, definition, foreign, options.text());
             if (!foreign.isEmpty()) {
-                written.addAll(writer.write(source.select()));
+                written.addAll(source.run(writer::write));
             }
             if (existing == null && !create(definition)) {
                 return copy(files);

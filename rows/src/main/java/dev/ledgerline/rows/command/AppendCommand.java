@@ -3,8 +3,10 @@ package dev.ledgerline.rows.command;
 import static dev.ledgerline.command.Counts.count;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.command.ColumnNames;
 import dev.ledgerline.rows.Rows;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.append.AppendReport;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -30,14 +33,14 @@ final class AppendCommand extends RowsCommand {
             description = "Parquet, CSV or JSON Lines. A missing table is created from the first.")
     private List<String> files = new ArrayList<>();
 
-    @Option(names = "--partition-by", split = ",", paramLabel = "COLUMN", description = "Partitions a new table.")
+    @Option(names = "--partition-by", paramLabel = "COLUMNS", description = "Partitions a new table.")
     private List<String> partitionBy = new ArrayList<>();
 
     @Option(
             names = "--type",
             paramLabel = "COLUMN=TYPE",
             description = "A column's type in a new table, such as 'price=decimal(12,2)'.")
-    private Map<String, String> types = new LinkedHashMap<>();
+    private List<String> types = new ArrayList<>();
 
     @Option(names = "--register", description = "Commit Parquet files under the table's folder as they are.")
     private boolean register;
@@ -67,15 +70,30 @@ final class AppendCommand extends RowsCommand {
     @Override
     String run(Rows rows, String table, @Nullable String author) {
         CommitOptions commit = CommitOptions.NONE.withAuthor(author);
-        Map<String, DataType> chosen = new LinkedHashMap<>();
-        types.forEach((column, type) -> chosen.put(column, DataType.parse(type)));
         AppendOptions options = new AppendOptions(
-                text.options(), partitionBy, chosen, batch == null ? commit : commit.withEpoch(batch.app, batch.epoch));
+                text.options(),
+                ColumnNames.of(partitionBy),
+                chosenTypes(),
+                batch == null ? commit : commit.withEpoch(batch.app, batch.epoch));
         return describe(
                 table,
                 register
                         ? rows.register(table, files, options)
                         : rows.append(table, files.stream().map(Path::of).toList(), options));
+    }
+
+    private Map<String, DataType> chosenTypes() {
+        Map<String, DataType> chosen = new LinkedHashMap<>();
+        for (String choice : types) {
+            int equals = choice.lastIndexOf('=');
+            if (equals < 0) {
+                throw LedgerlineException.badRequest(
+                        "--type takes a column and its type, such as zip=string, not '" + choice + "'.");
+            }
+            String type = choice.substring(equals + 1).replace(" ", "").toLowerCase(Locale.ROOT);
+            chosen.put(ColumnNames.name(choice.substring(0, equals)), DataType.parse(type));
+        }
+        return chosen;
     }
 
     private String describe(String table, AppendReport report) {

@@ -2,6 +2,7 @@ package dev.ledgerline.rows.command;
 
 import static dev.ledgerline.command.Counts.count;
 
+import dev.ledgerline.command.ColumnNames;
 import dev.ledgerline.rows.Rows;
 import dev.ledgerline.rows.rewrite.RewriteReport;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ final class MergeCommand extends RowsCommand {
             description = "Parquet, CSV or JSON Lines. Fields that a row leaves out keep their values.")
     private Path source = Path.of("");
 
-    @Option(names = "--on", required = true, split = ",", paramLabel = "COLUMN", description = "The key.")
+    @Option(names = "--on", required = true, paramLabel = "COLUMNS", description = "The key.")
     private List<String> keys = new ArrayList<>();
 
     @Mixin
@@ -32,7 +33,7 @@ final class MergeCommand extends RowsCommand {
 
     @Override
     String run(Rows rows, String table, @Nullable String author) {
-        RewriteReport report = rows.merge(table, source, keys, text.options(), rewrite.options(author));
+        RewriteReport report = rows.merge(table, source, ColumnNames.of(keys), text.options(), rewrite.options(author));
         return RewriteFlags.describe(
                 report,
                 "updated " + count(report.matchedRows(), "row") + " and inserted "

@@ -13,14 +13,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of a file under another footer, for the declarations that DuckDB misreads. It would round a decimal of over 38
  * digits, which the copy declares as bytes, and it would unwrap the elements of an old list of structs with one field.
+ * It knows neither BSON nor maps without values, and would take times of day for ones with a zone.
  * It does not read a chunk that is said to hold only nulls, so the copy has no statistics where that may be false.
  */
 final class AmendedCopy {
@@ -32,9 +37,17 @@ final class AmendedCopy {
         for (int i = 1; i < schema.size(); i++) {
             SchemaElement element = schema.get(i).deepCopy();
             amended.add(element);
-            if (element.getNum_children() == 0 && StoredScalar.of(element).form() == StoredScalar.Form.WIDE_DECIMAL) {
+            StoredScalar.Form form =
+                    element.getNum_children() == 0 ? StoredScalar.of(element).form() : null;
+            if (form == StoredScalar.Form.WIDE_DECIMAL || isBytesOfUnknownKind(element, form)) {
                 element.unsetLogicalType();
                 element.unsetConverted_type();
+            } else if (form == StoredScalar.Form.TIME_OF_DAY && element.isSetLogicalType()) {
+                element.getLogicalType().getTIME().setIsAdjustedToUTC(false);
+            } else if (StoredSchema.isMap(element)
+                    && element.getRepetition_type() != FieldRepetitionType.REPEATED
+                    && schema.get(i + 1).getNum_children() == 1) {
+                element.setConverted_type(ConvertedType.LIST).unsetLogicalType();
             } else if (StoredSchema.isList(schema.get(i - 1))
                     && element.getNum_children() == 1
                     && !StoredSchema.wrapsElement(element)
@@ -49,6 +62,13 @@ final class AmendedCopy {
         return amended;
     }
 
+    private static boolean isBytesOfUnknownKind(SchemaElement element, StoredScalar.@Nullable Form form) {
+        LogicalType logical = element.isSetLogicalType() ? element.getLogicalType() : new LogicalType();
+        return element.getConverted_type() == ConvertedType.BSON
+                || logical.isSetBSON()
+                || (form == StoredScalar.Form.UNSUPPORTED && logical.isSetTIMESTAMP());
+    }
+
     /** Copies the file to scratch space, and ends the copy with a second footer that has this schema. */
     static Path of(ParquetFile file, List<SchemaElement> schema, Scratch scratch) {
         Path copy = scratch.newPath();
@@ -58,6 +78,10 @@ final class AmendedCopy {
                     .flatMap(group -> group.getColumns().stream())
                     .filter(chunk -> file.layout().doubtsNulls() && chunk.isSetMeta_data())
                     .forEach(chunk -> chunk.getMeta_data().unsetStatistics());
+            if (footer.isSetColumn_orders()
+                    && !footer.getColumn_orders().stream().allMatch(ColumnOrder::isSet)) {
+                footer.unsetColumn_orders(); // One that is newer than this reader cannot be written.
+            }
             ByteArrayOutputStream amended = new ByteArrayOutputStream();
             Util.writeFileMetaData(footer.setSchema(schema), amended);
             Files.copy(file.path(), out);

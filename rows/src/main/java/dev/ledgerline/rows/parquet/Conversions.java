@@ -2,6 +2,7 @@ package dev.ledgerline.rows.parquet;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.parquet.Meaning;
 import dev.ledgerline.parquet.Origin;
 import dev.ledgerline.parquet.StoredScalar;
 import dev.ledgerline.rows.duck.Engine;
@@ -10,18 +11,28 @@ import dev.ledgerline.rows.duck.Types;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.ArrayUtils;
 
 /** Writes the SQL that gives stored values a table's types. A value that would change fails the statement instead. */
-final class Conversions {
+public final class Conversions {
+    /** Follows the refusal of a column for its {@link Meaning}. */
+    public static final String STORED_TYPES_HINT =
+            " To read it as it is stored, without that meaning, pass --stored-types.";
+
     private static final String EPOCH = "DATE '1970-01-01'";
 
     private final Engine engine;
     private final Origin origin;
     private final Supplier<String> fileName;
     private final String remedy;
+
+    /** The leaves that were standardised by their {@link Meaning}, by the names of their columns. */
+    private final Map<String, StoredScalar> noted = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
     /**
      * @param fileName gives an expression for the name of a row's file
@@ -40,17 +51,19 @@ final class Conversions {
         String cast = Sql.cast(value, type);
         String standard =
                 switch (stored.form()) {
-                    case PLAIN, WIDENED, NULLS -> cast;
+                    case PLAIN, WIDENED, TIME_OF_DAY, NULLS -> cast;
                     case INT96 -> fromInt96(value, column);
                     case NANOSECONDS ->
                         either("cast_to_type(%s, %s) <> %2$s".formatted(cast, value), tooFine(value, column), cast);
+                    case NOTED -> byMeaning(value, stored, column);
                     case WIDE_DECIMAL ->
                         "%s(hex(%s))".formatted(engine.define(hex -> digits(hex, stored.scale())), value);
                     case UNSUPPORTED ->
                         refuseAny(
                                 value,
                                 type,
-                                "the column '%s' is a %s, which no table can hold.".formatted(column, stored.name()));
+                                "the column '%s' is a %s, which no table can hold.".formatted(column, stored.name())
+                                        + (stored.meaning().kind() == Meaning.Kind.OTHER ? STORED_TYPES_HINT : ""));
                 };
         if (!stored.isInLegacyCalendar(origin)) {
             return standard;
@@ -60,6 +73,64 @@ final class Conversions {
 
     /** Between two different types, for values that convert back to themselves. */
     String convert(String value, DataType from, DataType to, String column) {
+        StoredScalar leaf = noted.get(column);
+        boolean isOfItsKind = (from instanceof DataType.Decimal && to instanceof DataType.Decimal)
+                || (Types.isTime(from) && Types.isTime(to));
+        if (leaf == null || !leaf.type().equals(from) || isOfItsKind || isWide(leaf.meaning(), to)) {
+            return unchanged(value, from, to, column);
+        }
+        // Such a column may hold the stored numbers already, in any unit.
+        return refuseAny(
+                value,
+                to,
+                "the column '%s' is a %s, which is read as a %s%s, but the table's is a %s.%s"
+                        .formatted(
+                                column,
+                                leaf.name(),
+                                from,
+                                leaf.meaning().kind() == Meaning.Kind.DURATION ? " of seconds" : "",
+                                to,
+                                STORED_TYPES_HINT));
+    }
+
+    private static boolean isWide(Meaning meaning, DataType to) {
+        return Types.isNumber(to) && (meaning.kind() == Meaning.Kind.INT128 || meaning.kind() == Meaning.Kind.UINT128);
+    }
+
+    private String byMeaning(String value, StoredScalar stored, String column) {
+        noted.put(column, stored);
+        Meaning meaning = stored.meaning();
+        String nanos = "(%s::HUGEINT * %s)".formatted(value, BigInteger.TEN.pow(9 - meaning.fractionDigits()));
+        return switch (meaning.kind()) {
+            case DURATION -> Sql.cast(nanos + "::DECIMAL(29,0) * 0.000000001", stored.type());
+            case TIMESTAMP, LOCAL_TIMESTAMP, DATE -> {
+                String time = "TRY(make_timestamp((%s // 1000)::BIGINT))".formatted(nanos);
+                String misfit = "%s %% 1000 <> 0 OR (%s IS NULL) <> (%s IS NULL)".formatted(nanos, time, value);
+                String checked = either(misfit, refuse(value, column, "does not fit a timestamp unchanged."), time);
+                yield unchanged(checked, Primitive.TIMESTAMP_NTZ, stored.type(), column);
+            }
+            case SECOND_OF_DAY -> either(
+                value + " NOT BETWEEN 0 AND 86399",
+                refuse(value, column, "seconds after midnight is no time of day."),
+                "(TIME '00:00:00' + to_seconds(" + value + "))::VARCHAR");
+            case INT128, UINT128 -> {
+                boolean signed = meaning.kind() == Meaning.Kind.INT128;
+                String digits = "%s(hex(%s))".formatted(engine.define(hex -> littleEndian(hex, signed)), value);
+                yield unchanged(digits, Primitive.STRING, stored.type(), column);
+            }
+            case UUID -> "lower(hex(" + value + "))::UUID::VARCHAR";
+            case BOOLEAN -> "(" + value + " <> 0)";
+            case AS_STORED, OTHER -> throw new IllegalArgumentException(meaning.toString());
+        };
+    }
+
+    private static String littleEndian(String hex, boolean signed) {
+        byte[] bytes = HexFormat.of().parseHex(hex);
+        ArrayUtils.reverse(bytes);
+        return (signed ? new BigInteger(bytes) : new BigInteger(1, bytes)).toString();
+    }
+
+    private String unchanged(String value, DataType from, DataType to, String column) {
         String cast = "TRY_CAST(%s AS %s)".formatted(value, Sql.type(to));
         String back = "TRY_CAST(%s AS %s)".formatted(cast, Sql.type(from));
         String misfit = "does not fit the type " + to + " unchanged.";

@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.parquet;
 
 import dev.ledgerline.parquet.CheckedFile;
+import dev.ledgerline.parquet.Meaning;
 import dev.ledgerline.parquet.Origin;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Parquet file on this machine.
@@ -23,8 +25,17 @@ public record ParquetFile(Path path, String name, Layout layout) {
      * Equal for files that store the same columns in the same way. The schema is depth first, from its root.
      *
      * @param doubtsNulls whether a chunk that is said to hold only nulls may hold values
+     * @param meanings what the writer noted of the columns' leaves
+     * @param unknownAnnotations the elements from which an annotation was taken that is newer than this reader
+     * @param obstacle says which column DuckDB cannot decode, if there is one
      */
-    public record Layout(List<SchemaElement> schema, Origin origin, boolean doubtsNulls) {
+    public record Layout(
+            List<SchemaElement> schema,
+            Origin origin,
+            boolean doubtsNulls,
+            Map<String, List<Meaning>> meanings,
+            Set<SchemaElement> unknownAnnotations,
+            @Nullable String obstacle) {
         /** Equal for files that DuckDB can read some columns of together. It finds them by name, in any letter case. */
         Object likeness(Predicate<String> isRead) {
             Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -46,7 +57,9 @@ public record ParquetFile(Path path, String name, Layout layout) {
 
         boolean needsCopy() {
             try {
-                return doubtsNulls || !AmendedCopy.amend(schema).equals(schema);
+                return doubtsNulls
+                        || !unknownAnnotations.isEmpty()
+                        || !AmendedCopy.amend(schema).equals(schema);
             } catch (RuntimeException malformed) {
                 // The file's own group refuses it by name.
                 return true;

@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.parquet;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.parquet.Origin;
 import dev.ledgerline.parquet.StoredColumn;
@@ -28,6 +29,7 @@ public final class ParquetGroup {
     private final List<ParquetFile> files;
     private final List<Integer> positions;
     private final Predicate<String> isRead;
+    private final String remedy;
     private final Origin origin;
     private final StoredSchema schema;
     private final Conversions conversions;
@@ -35,17 +37,25 @@ public final class ParquetGroup {
     private @Nullable String paths;
 
     private ParquetGroup(
-            Engine engine, List<ParquetFile> all, List<Integer> positions, String remedy, Predicate<String> isRead) {
+            Engine engine,
+            List<ParquetFile> files,
+            List<Integer> positions,
+            String remedy,
+            Predicate<String> isRead,
+            boolean heedsMeanings) {
         this.isRead = isRead;
         this.engine = engine;
         this.positions = positions;
-        files = positions.stream().map(all::get).toList();
-        ParquetFile first = files.get(0);
-        origin = first.layout().origin();
+        this.files = files;
+        this.remedy = remedy;
+        ParquetFile.Layout layout = files.get(0).layout();
+        origin = layout.origin();
         try {
-            schema = new StoredSchema(first.layout().schema());
+            schema = heedsMeanings
+                    ? new StoredSchema(layout.schema(), layout.meanings(), layout.unknownAnnotations())
+                    : new StoredSchema(layout.schema());
         } catch (RuntimeException e) {
-            throw RawFooter.unreadable(first.name(), e);
+            throw RawFooter.unreadable(files.get(0).name(), e);
         }
         conversions = new Conversions(engine, origin, this::fileName, remedy);
     }
@@ -85,8 +95,24 @@ public final class ParquetGroup {
                     .add(i);
         }
         return alike.values().stream()
-                .map(positions -> new ParquetGroup(engine, files, positions, remedy, isRead))
+                .map(positions -> new ParquetGroup(
+                        engine, positions.stream().map(files::get).toList(), positions, remedy, isRead, false))
                 .toList();
+    }
+
+    /**
+     * The same files on their way into a table, which are refused if they cannot be decoded.
+     *
+     * @param heedsMeanings whether values are read as their writer meant them. In a table's files they never are, since
+     *     other engines go by the table's types
+     */
+    public ParquetGroup asInput(boolean heedsMeanings) {
+        ParquetFile first = files.get(0);
+        if (first.layout().obstacle() != null) {
+            throw LedgerlineException.badRequest(
+                    first.name() + ": " + first.layout().obstacle() + " Save it with the writer's default encodings.");
+        }
+        return new ParquetGroup(engine, files, positions, remedy, isRead, heedsMeanings);
     }
 
     public List<ParquetFile> files() {

@@ -2,6 +2,7 @@ package dev.ledgerline.rows.parquet;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.parquet.Meaning;
 import dev.ledgerline.parquet.Origin;
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
@@ -11,11 +12,15 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
@@ -37,6 +42,8 @@ public final class RawFooter {
 
     private final List<SchemaElement> schema = new ArrayList<>();
     private final Map<String, String> metadata = new HashMap<>();
+    private final Set<SchemaElement> unknownAnnotations = new HashSet<>();
+    private @Nullable String obstacle;
     private String createdBy = "";
     private boolean hasOnlyDeprecatedBounds;
     private boolean hasBounds;
@@ -62,6 +69,8 @@ public final class RawFooter {
 
         private boolean hasDeprecatedBounds;
         private long values;
+        private boolean isFixed;
+        private @Nullable String obstacle;
     }
 
     private interface Step {
@@ -119,7 +128,13 @@ public final class RawFooter {
     public ParquetFile.Layout layout() {
         Origin origin = Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds || !hasColumnOrders);
         boolean doubtsNulls = hasBoundedNulls || (hasGroupOfNulls && !hasBounds && Origin.miscountsNulls(createdBy));
-        return new ParquetFile.Layout(schema, origin, doubtsNulls && !origin.hasReliableStatistics());
+        return new ParquetFile.Layout(
+                schema,
+                origin,
+                doubtsNulls && !origin.hasReliableStatistics(),
+                Meaning.notedIn(metadata),
+                unknownAnnotations,
+                obstacle);
     }
 
     /** The bytes that end a file after a footer of this length. */
@@ -152,6 +167,11 @@ public final class RawFooter {
     private void schemaElement() throws TException {
         SchemaElement element = new SchemaElement();
         element.read(thrift);
+        if (element.isSetLogicalType() && !element.getLogicalType().isSet()) {
+            // Such a one can be neither compared nor written.
+            element.unsetLogicalType();
+            unknownAnnotations.add(element);
+        }
         schema.add(element);
     }
 
@@ -190,6 +210,9 @@ public final class RawFooter {
         });
         Step column = () -> fields(field -> {
             switch (field.id) {
+                case 1 -> chunk.isFixed = thrift.readI32() == Type.FIXED_LEN_BYTE_ARRAY.getValue();
+                case 2 -> elements(() -> encoding(chunk));
+                case 3 -> elements(() -> pathStep(chunk));
                 case 5 -> chunk.values = thrift.readI64();
                 case 12 -> statistics.run();
                 default -> skip(field);
@@ -203,6 +226,20 @@ public final class RawFooter {
         hasGroupOfNulls |= isOfNulls;
         hasBoundedNulls |= isBounded && isOfNulls;
         return chunk;
+    }
+
+    private void encoding(Chunk chunk) throws TException {
+        Encoding encoding = Encoding.findByValue(thrift.readI32());
+        if (encoding == null || (encoding == Encoding.BYTE_STREAM_SPLIT && chunk.isFixed)) {
+            chunk.obstacle = encoding == null ? "an encoding newer than this release" : "the encoding " + encoding;
+        }
+    }
+
+    private void pathStep(Chunk chunk) throws TException {
+        String name = thrift.readString();
+        if (obstacle == null && chunk.obstacle != null) {
+            obstacle = "the column '%s' has %s, which cannot be read for its type.".formatted(name, chunk.obstacle);
+        }
     }
 
     private void onlyField(int id, Step reader) throws TException {

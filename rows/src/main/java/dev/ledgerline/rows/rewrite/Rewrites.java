@@ -51,8 +51,9 @@ public final class Rewrites {
         try (Engine engine = Engine.open()) {
             Source source = Source.readChanges(engine, definition, List.of(file), text, keys);
             List<Field> columns = source.columns().isEmpty() ? keys : source.columns();
-            String rows = engine.keep("SELECT %s, %s, (row_number() OVER ())::INTEGER AS %s FROM (%s)"
-                    .formatted(Sql.names(columns), GivenFields.MASK, UpsertRule.ROW_NUMBER, source.select()));
+            String rows =
+                    source.run(select -> engine.keep("SELECT %s, %s, (row_number() OVER ())::INTEGER AS %s FROM (%s)"
+                            .formatted(Sql.names(columns), GivenFields.MASK, UpsertRule.ROW_NUMBER, select)));
             requireDistinct(engine, rows, keys, file);
             Path staged = engine.scratch().newPath();
             engine.execute("COPY " + rows + " TO " + Sql.text(staged.toString()) + " (FORMAT parquet)");

@@ -5,9 +5,11 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.parquet.StoredColumn;
+import dev.ledgerline.parquet.StoredScalar;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.duck.Types;
+import dev.ledgerline.rows.parquet.Conversions;
 import dev.ledgerline.rows.parquet.ParquetFile;
 import dev.ledgerline.rows.parquet.ParquetGroup;
 import java.nio.file.Path;
@@ -23,25 +25,62 @@ import java.util.function.BiConsumer;
 final class ParquetLoader {
     private ParquetLoader() {}
 
-    static List<ParquetGroup> open(Engine engine, List<Path> files) {
-        return ParquetGroup.of(engine, ParquetFile.open(files), "Convert it first.");
+    static List<ParquetGroup> open(Engine engine, List<Path> files, TextOptions options) {
+        return ParquetGroup.of(engine, ParquetFile.open(files), "Convert it first.").stream()
+                .map(group -> group.asInput(!options.storedTypes()))
+                .toList();
     }
 
     /** The columns of a new table for the file's rows, where {@code chosen} gives them no other type. */
-    static List<Field> columnsOf(Engine engine, Path file, Map<String, DataType> chosen) {
+    static List<Field> columnsOf(Engine engine, Path file, TextOptions options, Map<String, DataType> chosen) {
         List<Field> columns = new ArrayList<>();
-        for (StoredColumn column : open(engine, List.of(file)).get(0).schema().columns()) {
+        for (StoredColumn column :
+                open(engine, List.of(file), options).get(0).schema().columns()) {
             Optional<String> unfit = column.unrepresentableType();
             if (unfit.isPresent() && !chosen.containsKey(column.name())) {
                 throw refusal(
                         file,
-                        ("the column '%1$s' is a %2$s, which no table can hold. Save it as text, or if it is a"
-                                        + " number, choose a type that holds its values, as in --type '%1$s=decimal(38,9)'.")
-                                .formatted(column.name(), unfit.get()));
+                        "the column '%s' is a %s, which no table can hold.".formatted(column.name(), unfit.get())
+                                + remedyFor(column));
             }
             columns.add(Field.of(column.name(), chosen.getOrDefault(column.name(), column.type())));
         }
         return columns;
+    }
+
+    private static String remedyFor(StoredColumn column) {
+        if (column.leaves().stream().anyMatch(leaf -> leaf.form() == StoredScalar.Form.WIDE_DECIMAL)) {
+            return " Choose a type that holds its values, as in --type '" + column.name() + "=decimal(38,9)'.";
+        }
+        return " Save it as text, dates or numbers."
+                + (column.notedType().isPresent() ? Conversions.STORED_TYPES_HINT : "");
+    }
+
+    /** Reads each column by itself, and names the first that DuckDB fails on, whose own errors name nothing. */
+    static Optional<LedgerlineException> findUnreadable(List<Path> files) {
+        // DuckDB refuses all further work after some failures.
+        try (Engine engine = Engine.open()) {
+            for (Path file : files) {
+                ParquetGroup group =
+                        open(engine, List.of(file), TextOptions.DEFAULTS).get(0);
+                String part = "it";
+                try {
+                    engine.number("SELECT count(*) FROM " + group.source());
+                    for (StoredColumn column : group.schema().columns()) {
+                        part = "the column '" + column.name() + "'";
+                        engine.number(
+                                "SELECT count(hash(%s) > 0 OR NULL) FROM %s".formatted(column.alias(), group.source()));
+                    }
+                } catch (LedgerlineException e) {
+                    return Optional.of(refusal(
+                            file,
+                            "%s cannot be read (%s). Is the file damaged or encrypted? Otherwise save it again with the writer's default settings."
+                                    .formatted(
+                                            part, e.detail().lines().findFirst().orElse(""))));
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns a query with all of the table's columns, and reports those that the files have. */

@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.source;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param select yields every column of the table, with its type and in its order
  * @param columns those that the files have; the others are null
  * @param absences what each file lacks
+ * @param parquet the files that are read only when the query runs
  */
-public record Source(String select, List<Field> columns, Absences absences) {
+public record Source(String select, List<Field> columns, Absences absences, List<Path> parquet) {
     /** Reads new rows. A file that lacks a partition column is refused, so that no row loses its value silently. */
     public static Source read(Engine engine, TableDefinition table, List<Path> files, TextOptions options) {
         return read(engine, table, files, options, null);
@@ -63,7 +65,7 @@ public record Source(String select, List<Field> columns, Absences absences) {
             selects.add(TextLoader.load(engine, table, text, keys, columnsSeen));
         }
         if (!parquet.isEmpty()) {
-            for (ParquetGroup group : ParquetLoader.open(engine, parquet)) {
+            for (ParquetGroup group : ParquetLoader.open(engine, parquet, options)) {
                 String select = ParquetLoader.load(table, group, columnsSeen);
                 selects.add(
                         keys == null
@@ -74,7 +76,20 @@ public record Source(String select, List<Field> columns, Absences absences) {
         return new Source(
                 String.join(" UNION ALL ", selects),
                 table.schema().stream().filter(found::contains).toList(),
-                absences);
+                absences,
+                parquet);
+    }
+
+    /** Gives {@link #select} to what runs it. If that fails on a file's bytes, the refusal names the file and column. */
+    public <T> T run(Function<String, T> statement) {
+        try {
+            return statement.apply(select);
+        } catch (LedgerlineException e) {
+            boolean isExplained = parquet.isEmpty()
+                    || e.code() == ErrorCode.TOO_LARGE
+                    || parquet.stream().anyMatch(file -> e.detail().startsWith(file + ":"));
+            throw isExplained ? e : ParquetLoader.findUnreadable(parquet).orElse(e);
+        }
     }
 
     private static String withMask(String select, TableDefinition table, List<Field> given) {
@@ -93,7 +108,7 @@ public record Source(String select, List<Field> columns, Absences absences) {
         chosen.putAll(types);
         Path file = files.get(0);
         List<Field> columns = FileFormat.of(file) == FileFormat.PARQUET
-                ? ParquetLoader.columnsOf(engine, file, chosen)
+                ? ParquetLoader.columnsOf(engine, file, options, chosen)
                 : SchemaGuess.of(
                         files.stream()
                                 .filter(text -> FileFormat.of(text) != FileFormat.PARQUET)
@@ -109,7 +124,10 @@ public record Source(String select, List<Field> columns, Absences absences) {
     /** The columns of a Parquet file. A text file has none. */
     public static List<Field> storedColumns(Engine engine, Path file) {
         return FileFormat.of(file) == FileFormat.PARQUET
-                ? ParquetLoader.open(engine, List.of(file)).get(0).schema().fields()
+                ? ParquetLoader.open(engine, List.of(file), TextOptions.DEFAULTS)
+                        .get(0)
+                        .schema()
+                        .fields()
                 : List.of();
     }
 
