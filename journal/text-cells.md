@@ -49,6 +49,31 @@ So the table is not created, and the refusal spells out the `--type` options. Al
 One merge for each set of fields would not be one commit. A list of names in each row would cost a search for each field, so each staged row has a mask with one character for each column and struct field.
 Structs are patched field by field. Arrays and maps are replaced whole: in a map, null is a value, so a patch would have no way to remove a key.
 
+## Rows: which lines are data
+
+Three rounds of fixes had each added a guess: whether `,,` came from a spreadsheet or from `query`, whether a quoted header stood above "bare numbers", whether a line inside quotes looked like a Java stack frame.
+Each had a counterexample that lost or joined rows, and two refused clean files. They needed a second parser beside the first, since Jackson does not say which cells were quoted.
+
+A spreadsheet's padding and a program's row of nulls are the same bytes, `,,`:
+
+| option | result |
+| --- | --- |
+| Skip and count, as before | Loses the null rows of pandas, DuckDB and Spark |
+| Always a row of nulls, as RFC 4180 has it | The least code: `query` would need no marks. Every Excel file with padding silently gains rows, where the manual had promised to skip them |
+| Skip if the file has CRLF or a byte order mark | One more guess. Python's `csv` writes CRLF too |
+| Refuse, and name `--empty-rows` | Chosen. It costs users of spreadsheets one option, and is never wrong |
+
+A repeated header follows the same rule: it is skipped if a column could not hold it or a byte order mark precedes it, and is otherwise refused. `query`'s output must load with no option, so its marks stay, but only quotes decide now, never values.
+No mark inside a row can replace the header's: two text columns have four spellings of emptiness, and need all four. With one column, the marked header is also that of a writer that quotes everything, so the file is read ahead until the first needless quote.
+Blank lines at the end of any other file of one column are no rows. That drops, and counts, a last null from DuckDB or pyarrow; refusing them would refuse most lists that are typed by hand.
+
+Quotes follow RFC 4180 between tabs too. So a letter with indented lines is one cell, and so are two stray quotes around rows whose other cells are all empty: the bytes are the same, and `--quotes none` reads the other way.
+A cell that holds a whole row's separators inside its lines is still refused, which joins nothing.
+
+`CsvReader` replaced both parsers. Jackson's escape character also acts outside quotes and turns `\n` into a line break, while Spark writes `C:\new` bare. A test that prints random texts under random names and loads them back passed 1,500 results.
+
+Compression goes by the name's ending, since the first bytes of zlib are also the text `x^`. LZ4 was tried and left out: Commons Compress read a file whose second frame was cut short without an error.
+
 ## What remains
 
 A new table cannot know that `80331` is a postcode, or that `46357` is a spreadsheet's date. Amounts such as `$9.50` and `12 kg` are refused, since they would sort as text, but only for a few units:

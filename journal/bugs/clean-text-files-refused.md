@@ -12,4 +12,4 @@ Fixed. Never released. Breaks W3, W4 and W8.
 
 **Test.** `WholeFileTest` and `CellMeaningTest`.
 
-**Cost.** It let [two stray quotes in the last column](stray-quotes-between-tabs.md) join rows. That fix refuses such a cell again where its lines are also whole rows.
+**Cost.** It let [two stray quotes in the last column](stray-quotes-between-tabs.md) join rows.

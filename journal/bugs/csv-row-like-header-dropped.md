@@ -8,8 +8,8 @@ Fixed. Never released. Breaks W1 and W2.
 
 **Cause.** The fix for [byte order marks](byte-order-mark-becomes-data.md) took a row for a repeated header if it was equal but for letter case, spaces and underscores.
 
-**Fix.** Such a row is skipped only if it is equal letter for letter, starts with a mark, or has a cell that its column cannot hold. Otherwise the file is refused.
+**Fix.** Such a row is skipped only if it starts with a mark, or has a cell that its column cannot hold. Otherwise the file is refused.
 
-**Test.** `WholeFileTest.aRowThatMayBeMisplacedIsRefused`, and `CellMeaningTest` for a new table.
+**Test.** `WholeFileTest.aRowThatMayBeMisplacedIsRefused`.
 
-**Cost.** A file with such a row of data must be given as JSON.
+**Cost.** Joined files of only text need `--repeated-headers skip`.

@@ -10,6 +10,6 @@ Fixed. Caused by the fix for [csv-row-of-nulls-is-skipped](csv-row-of-nulls-is-s
 
 **Fix.** It is recognized whatever the table's types are.
 
-**Test.** `QueryTest.aMarkedHeaderKeepsRowsOfBlankTextsForColumnsOfOtherTypesToo`.
+**Test.** `CsvRoundTripTest`.
 
 **Cost.** Another writer's row of quoted blanks is data under such a header, as it is under one without quotes.

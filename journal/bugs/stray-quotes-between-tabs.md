@@ -1,6 +1,6 @@
 # Two stray quotes in a file of tabs could join rows
 
-Fixed, except for rows that look like Java stack frames. A clean file with the same bytes is refused. Breaks W3.
+Ended by a rule. Breaks W3.
 
 **Found by** the author, while [narrowing a guard](clean-text-files-refused.md).
 
@@ -9,11 +9,11 @@ So did two rows whose second starts with the closing value and is otherwise empt
 
 **Cause.** Those are the very bytes that a spreadsheet saves for one cell with indented lines, and that reading was taken.
 
-**Fix.** `StrayQuotes` refuses the file only where both readings hold: every line of every such cell is also a whole row, and neither a quoted header nor a doubled quote shows that the writer quotes. A frame of a Java stack trace is taken for no row, so a real row of that form is still joined (`aRowThatLooksLikeAFrameIsNotJoined` is expected to fail).
+**Fix.** Quotes follow RFC 4180, and `--quotes none` reads a file whose writer quotes nothing: [the rule for rows](../text-cells.md#rows-which-lines-are-data).
 
-**Test.** In `WholeFileTest`: `strayQuotesInTheLastColumnJoinNoRows`, `aStackTraceBetweenTabsIsOneCell` and `aQuotedCellBetweenTabsMayHaveIndentedLines`.
+**Test.** In `WholeFileTest`: `quotesMeanWhatTheOptionSays` and `aQuotedCellBetweenTabsMayHaveIndentedLines`.
 
-**Cost.** A file of two columns is refused if each later line of each of its cells is indented by exactly one tab, as in a letter. It needs commas or JSON: `WholeFileTest.aLetterBetweenTabsIsOneCell` is expected to fail.
+**Cost.** Without the option, two stray quotes around rows whose other cells are empty make one cell, as RFC 4180 says.
 
 **Tried and failed.** Refusing every indented cell refused clean exports, such as a letter or a stack trace in the last column.
-Exempting JavaScript's frames too joined a row such as `at the gate (10:30:15)`, and was undone.
+Exempting lines that look like Java's or JavaScript's stack frames joined rows such as `at the gate (10:30:15)`, and still refused letters.

@@ -12,4 +12,4 @@ Fixed. Listed as leads-rows/04. Breaks W2.
 
 **Test.** `WholeFileTest.aRowThatMayBeMisplacedIsRefused`.
 
-**Cost.** A cell that really holds such text needs commas or JSON.
+**Cost.** A cell that really holds such text needs `--quotes doubled`.
