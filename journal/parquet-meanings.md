@@ -3,7 +3,7 @@
 ## The problem
 
 Ninety minutes from pyarrow and Polars were stored as 5400, 5400000000 and 5400000000000 in one column. Parquet has no duration, so the unit is only in the footer's `ARROW:schema`.
-We saved 59 files of one type each from pyarrow 25, pandas 3 and Polars 1.44, and appended them. Durations at every depth, periods (January 2026 became 672), intervals (which end is closed was dropped),
+We saved 60 files of one type each from pyarrow 25, pandas 3 and Polars 1.44, and appended them. Durations at every depth, periods (January 2026 became 672), intervals (which end is closed was dropped),
 `bool8`, tensors and Polars' `Int128` (16 bytes) lost their meaning without a word. Spark's intervals are bare numbers too. Half floats, `date64` and the other times were right, since these writers annotate them.
 
 ## Durations

@@ -4,6 +4,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.LedgerlineClient;
+import dev.ledgerline.command.ColumnNames;
 import dev.ledgerline.command.CoordinatorOptions;
 import dev.ledgerline.command.Period;
 import java.io.IOException;
@@ -35,12 +36,7 @@ final class CreateCommand implements Callable<Integer> {
             description = "The table as JSON, in place of --schema. Nested types need it.")
     private @Nullable Path definitionFile;
 
-    @Option(
-            names = "--partition-by",
-            paramLabel = "COLUMN",
-            split = "\\s*,\\s*",
-            splitSynopsisLabel = ",",
-            description = "The partition columns.")
+    @Option(names = "--partition-by", paramLabel = "COLUMNS", description = "The partition columns.")
     private @Nullable List<String> partitionBy;
 
     @Option(names = "--checkpoint-interval", paramLabel = "N", description = "Commits between checkpoints (100).")
@@ -79,7 +75,7 @@ final class CreateCommand implements Callable<Integer> {
         TableDefinition base = base();
         return new TableDefinition(
                 base.schema(),
-                Objects.requireNonNullElse(partitionBy, base.partitionBy()),
+                partitionBy == null ? base.partitionBy() : ColumnNames.of(partitionBy),
                 Objects.requireNonNullElse(checkpointInterval, base.checkpointInterval()),
                 Objects.requireNonNullElse(retention, base.retention()),
                 base.keyRetention(),

@@ -22,6 +22,7 @@ import dev.ledgerline.rows.source.Source;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,7 @@ public final class Append {
             }
             TableInfo info = existing != null ? existing : table.describe();
             if (!info.schema().equals(definition.schema())
+                    || !Objects.equals(info.fieldIds(), definition.fieldIds())
                     || !info.partitionBy().equals(definition.partitionBy())) {
                 return copy(files); // The new table has been altered or replaced already.
             }
@@ -111,7 +113,8 @@ public final class Append {
         requireAgreement(info.definition());
         try (Engine engine = Engine.open()) {
             Absences absences = new Absences(info.definition());
-            List<DataFile> entries = new Registration(engine, info, absences).entriesOf(locations);
+            List<DataFile> entries =
+                    new Registration(engine, info, absences, !options.text().storedTypes()).entriesOf(locations);
             CommitResult result = commitOnce(info, entries);
             return result.skipped()
                     ? AppendReport.repeatedAt(result.version())

@@ -20,6 +20,7 @@ import dev.ledgerline.rows.data.StoredPartitions;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Types;
+import dev.ledgerline.rows.parquet.Conversions;
 import dev.ledgerline.rows.parquet.ParquetGroup;
 import dev.ledgerline.rows.source.Absences;
 import java.io.IOException;
@@ -40,8 +41,10 @@ final class Registration {
     private final TableDefinition table;
     private final TableFolder folder;
     private final Absences absences;
+    private final boolean heedsMeanings;
 
-    Registration(Engine engine, TableInfo info, Absences absences) {
+    Registration(Engine engine, TableInfo info, Absences absences, boolean heedsMeanings) {
+        this.heedsMeanings = heedsMeanings;
         this.absences = absences;
         this.engine = engine;
         location = info.location();
@@ -91,7 +94,7 @@ final class Registration {
 
     private List<DataFile> describe(ParquetGroup group, List<LocalFile> batch, List<Footer> footers) {
         String first = batch.get(group.positions().get(0)).entry().path();
-        List<Field> present = columnsOf(group.schema(), first);
+        List<Field> present = columnsOf(group.asInput(heedsMeanings).schema(), first);
         // Iceberg's readers go by a file's ids if it has any, whatever its columns are named.
         if (new ColumnLookup(table)
                 .hasForeignIds(FileColumn.of(group.files().get(0).layout().schema()))) {
@@ -133,6 +136,12 @@ final class Registration {
                     .filter(candidate -> candidate.physicalName().equals(stored.name()))
                     .findFirst()
                     .orElseThrow(() -> refusal(path, unknown(stored.name())));
+            if (stored.notedType().isPresent()) {
+                throw refusal(
+                        path,
+                        "has a %s in the column '%s', which other engines would read as bare numbers or bytes.%s"
+                                .formatted(stored.notedType().get(), column.name(), Conversions.STORED_TYPES_HINT));
+            }
             DataType expected = Types.physical(column.type());
             if (!stored.type().equals(expected) || stored.nonstandardType().isPresent()) {
                 throw refusal(path, "does not store the column '%s' as a %s.".formatted(column.name(), expected));

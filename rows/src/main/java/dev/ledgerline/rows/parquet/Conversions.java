@@ -109,10 +109,11 @@ public final class Conversions {
                 String checked = either(misfit, refuse(value, column, "does not fit a timestamp unchanged."), time);
                 yield unchanged(checked, Primitive.TIMESTAMP_NTZ, stored.type(), column);
             }
-            case SECOND_OF_DAY -> either(
-                value + " NOT BETWEEN 0 AND 86399",
-                refuse(value, column, "seconds after midnight is no time of day."),
-                "(TIME '00:00:00' + to_seconds(" + value + "))::VARCHAR");
+            case SECOND_OF_DAY ->
+                either(
+                        value + " NOT BETWEEN 0 AND 86399",
+                        refuse(value, column, "seconds after midnight is no time of day."),
+                        "(TIME '00:00:00' + to_seconds(" + value + "))::VARCHAR");
             case INT128, UINT128 -> {
                 boolean signed = meaning.kind() == Meaning.Kind.INT128;
                 String digits = "%s(hex(%s))".formatted(engine.define(hex -> littleEndian(hex, signed)), value);
