@@ -86,8 +86,12 @@ class IcebergCatalogTest {
         int secondDay = (int) LocalDate.parse("2026-12-02").toEpochDay();
         Expression untranslatable = equal(bucket("id", 4), 1);
 
-        assertThat(ids("filtered", and(greaterThan("id", 2), not(greaterThan("id", 4)))))
+        assertThat(ids("filtered", and(greaterThan("id", 2), lessThan("id", 5))))
                 .containsExactly(3, 4);
+        assertThat(ids("filtered", not(greaterThan("id", 4))))
+                .as("without a count of nulls, any file may hold one")
+                .hasSize(9);
+        assertThat(ids("filtered", not(greaterThan("day", secondDay - 1)))).containsExactly(0, 3, 6);
         assertThat(ids("filtered", in("id", 1, 8))).containsExactly(1, 8);
         assertThat(ids("filtered", equal("day", secondDay))).containsExactly(1, 4, 7);
         assertThat(ids("filtered", equal("day", "2026-12-02"))).containsExactly(1, 4, 7);
