@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 import org.apache.commons.lang3.reflect.FieldUtils;
@@ -25,6 +26,7 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
         if (EXTENDED.add(extensions)) {
             extensions.injectOptimizerRule(session -> new TargetCopies());
             extensions.injectPostHocResolutionRule(EvolvedSources::new);
+            extensions.injectPostHocResolutionRule(session -> new HiddenMergeKeys());
             extensions.injectParser((session, parser) -> new EmptyNamespaceParser(parser));
         }
     }
@@ -44,7 +46,8 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
             FieldUtils.writeField(
                     analyzer,
                     "postHocResolutionRules",
-                    analyzer.postHocResolutionRules().appended(new EvolvedSources(session)),
+                    analyzer.postHocResolutionRules()
+                            .concat(Trees.seq(List.of(new EvolvedSources(session), new HiddenMergeKeys()))),
                     true);
             FieldUtils.writeField(state, "sqlParser", new EmptyNamespaceParser(state.sqlParser()), true);
         } catch (IllegalAccessException e) {

@@ -14,9 +14,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.ProjectingInternalRow;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
@@ -42,6 +44,9 @@ final class TaskWriter implements DataWriter<InternalRow> {
     private final ColumnLookup columns;
     private final StructType partitionSchema;
     private final UnsafeProjection partitionOf;
+    /** Spark leaves the hidden columns that a rewrite has named at the end of its rows. */
+    private final ProjectingInternalRow withoutHidden;
+
     private final String localPrefix =
             Utils.getLocalDir(SparkEnv.get().conf()) + "/ledgerline-" + UUID.randomUUID() + "-";
     private final List<DataFile> written = new ArrayList<>();
@@ -65,6 +70,12 @@ final class TaskWriter implements DataWriter<InternalRow> {
         List<Expression> keys = Stream.of(partitionSchema.fields())
                 .<Expression>map(key -> new BoundReference(schema.fieldIndex(key.name()), key.dataType(), true))
                 .toList();
+        this.withoutHidden = new ProjectingInternalRow(
+                schema,
+                Trees.seq(IntStream.range(0, schema.size())
+                                .<Object>mapToObj(i -> i)
+                                .toList())
+                        .toIndexedSeq());
         this.partitionOf =
                 UnsafeProjection.create(CollectionConverters.asScala(keys).toSeq());
     }
@@ -77,7 +88,8 @@ final class TaskWriter implements DataWriter<InternalRow> {
             finishFile();
             out = startFile(key);
         }
-        out.write(row);
+        withoutHidden.project(row);
+        out.write(row.numFields() > withoutHidden.numFields() ? withoutHidden : row);
         rows++;
     }
 
