@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param fieldIds as in {@link TableDefinition}
  * @param id tells this table from an earlier or later one of the same name
  * @param location the folder in the store that holds the table's data files
+ * @param logLocation the folder in the store that holds its log, and the runs that clients write
  * @param slot the log slot that runs written by a client from now on must carry
  * @param sequencer the coordinator that orders the table's commits
  * @param epochs the last epoch that each streaming application committed
@@ -43,6 +44,7 @@ public record TableInfo(
         @Nullable FieldIds fieldIds,
         String id,
         String location,
+        String logLocation,
         long slot,
         String sequencer,
         int runs,
@@ -64,6 +66,7 @@ public record TableInfo(
             TableDefinition definition,
             String id,
             String location,
+            String logLocation,
             long slot,
             String sequencer,
             int runs,
@@ -84,6 +87,7 @@ public record TableInfo(
                 definition.fieldIds(),
                 id,
                 location,
+                logLocation,
                 slot,
                 sequencer,
                 runs,

@@ -19,8 +19,8 @@ public final class CompactionHandler implements TaskHandler {
 
     @Override
     public void run(Lease lease, LedgerlineClient client, Resources resources) {
-        String location = client.table(lease.table()).describe().location();
-        Storage storage = Storage.of(Stores.open(location, resources), resources);
+        String location = client.table(lease.table()).describe().logLocation();
+        Storage storage = Storage.in(Stores.open(location, resources), resources);
         new CompactionTask(storage, Objects.requireNonNull(RunId.parse(lease.id()))).carryOut();
     }
 }

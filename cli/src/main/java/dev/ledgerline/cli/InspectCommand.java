@@ -4,7 +4,8 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.command.StandardOutput;
 import dev.ledgerline.command.StoreOption;
 import dev.ledgerline.core.cache.Stores;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.verify.Inspector;
 import java.io.IOException;
@@ -23,7 +24,8 @@ import picocli.CommandLine.Parameters;
                 "Print a stored object readably, or list a table's objects. Needs no coordinator, and writes nothing.")
 final class InspectCommand implements Callable<Integer> {
     private static final int PAGE = 1000;
-    private static final Pattern WHOLE_PATH = Pattern.compile("(.+)/" + Storage.FOLDER + "/.*");
+    private static final Pattern WHOLE_PATH =
+            Pattern.compile("(.+/" + Placement.METADATA + "(?:/[0-9a-f]{16})?|.+/_catalog)/(.*)");
 
     @Parameters(
             index = "0",
@@ -36,7 +38,7 @@ final class InspectCommand implements Callable<Integer> {
             arity = "0..1",
             paramLabel = "OBJECT",
             description =
-                    "A name under the table's _ledgerline folder, or its full path. A folder, such as checkpoints/, is listed.")
+                    "A name under the table's log folder, or its full path. A folder, such as checkpoints/, is listed.")
     private String object = "";
 
     @Option(names = "--rows", paramLabel = "N", description = "How many rows of a run to show (${DEFAULT-VALUE}).")
@@ -48,18 +50,21 @@ final class InspectCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Matcher path = WHOLE_PATH.matcher(table);
+        Matcher inTable = WHOLE_PATH.matcher("./" + object);
         boolean isPath = path.matches();
-        Store tableFolder = isPath
-                ? Stores.open(path.group(1))
-                : Stores.open(store.location()).under(table);
-        Store folder = tableFolder.under(Storage.FOLDER);
-        String name = (isPath ? table : object).replaceFirst("^(.*/)?" + Storage.FOLDER + "/", "");
+        Store folder = isPath ? Stores.open(path.group(1)) : logFolder();
+        String name = isPath ? path.group(2) : inTable.matches() ? inTable.group(2) : object;
         if (name.isEmpty() || name.endsWith("/")) {
             list(folder, name);
         } else {
             Inspector.describe(folder, name, rows, System.out::println);
         }
         return 0;
+    }
+
+    private Store logFolder() {
+        Store root = Stores.open(store.location());
+        return Catalog.placementOf(root, table).logFolder(root);
     }
 
     private static void list(Store folder, String prefix) throws IOException {

@@ -11,8 +11,10 @@ import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.Product;
 import dev.ledgerline.command.Product.Result;
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -226,7 +228,10 @@ class CommandsTest {
         }
 
         assertThat(all).contains("SLOT", "ROOT", "light.parquet");
-        assertThat(product.output("inspect", product.store() + "/" + table + "/_ledgerline/" + Log.nameOf(0)))
+        Store store = Stores.open(product.store().toString());
+        assertThat(product.output(
+                        "inspect",
+                        Catalog.placementOf(store, table).logFolder(store).location() + "/" + Log.nameOf(0)))
                 .contains("SLOT");
     }
 

@@ -47,8 +47,14 @@ final class LedgerlineTable
     private volatile boolean isWritten;
 
     LedgerlineTable(Cluster cluster, String name, TableInfo info, Purpose purpose) {
-        this.ref =
-                new TableRef(cluster, name, info.id(), info.location(), info.version(), purpose == Purpose.TIME_TRAVEL);
+        this.ref = new TableRef(
+                cluster,
+                name,
+                info.id(),
+                info.location(),
+                info.logLocation(),
+                info.version(),
+                purpose == Purpose.TIME_TRAVEL);
         this.layout = new Layout(Schemas.toSpark(info.schema()), info.partitionBy());
         this.layoutInPlans = layout;
         this.definition = info.definition();

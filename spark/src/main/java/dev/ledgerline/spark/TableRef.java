@@ -9,7 +9,14 @@ import java.io.Serializable;
  * @param id tells the table from a later one of the same name
  * @param isTimeTravel whether the user named the version
  */
-record TableRef(Cluster cluster, String name, String id, String location, long version, boolean isTimeTravel)
+record TableRef(
+        Cluster cluster,
+        String name,
+        String id,
+        String location,
+        String logLocation,
+        long version,
+        boolean isTimeTravel)
         implements Serializable, Source {
 
     /** Its calls fail once this very table has been dropped. */
@@ -27,6 +34,6 @@ record TableRef(Cluster cluster, String name, String id, String location, long v
     }
 
     TableRef at(long otherVersion) {
-        return new TableRef(cluster, name, id, location, otherVersion, isTimeTravel);
+        return new TableRef(cluster, name, id, location, logLocation, otherVersion, isTimeTravel);
     }
 }

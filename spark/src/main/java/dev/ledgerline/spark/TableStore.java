@@ -12,7 +12,6 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.runtime.Cores.Priority;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Store;
@@ -48,7 +47,7 @@ final class TableStore {
     TableStore(TableRef table) {
         this.table = table;
         this.folder = Stores.open(table.location());
-        this.runs = new Runs(folder.under(Storage.FOLDER), Shared.RESOURCES);
+        this.runs = new Runs(Stores.open(table.logLocation()), Shared.RESOURCES);
         this.notes = new WriteNotes(folder, Platform.system());
     }
 

@@ -287,6 +287,7 @@ class ConnectorTest extends OnSpark {
                 "handles",
                 table.id(),
                 table.location(),
+                table.logLocation(),
                 1,
                 false);
 

@@ -57,6 +57,25 @@ public final class Binding {
         return !hasEnded;
     }
 
+    /** The first half of {@link #isInForce}: whether a later record exists. One small request. */
+    public boolean hasSuccessor() {
+        Published own = published;
+        if (own != null && !hasEnded && own.catalog().hasSuccessor(own.record())) {
+            hasEnded = true;
+        }
+        return hasEnded;
+    }
+
+    /** The other half: whether the record is still there, which it is not once the store has been emptied. */
+    public boolean isKept() {
+        Published own = published;
+        if (own != null && !own.catalog().isKept(own.record())) {
+            hasEnded = true;
+            return false;
+        }
+        return true;
+    }
+
     /** Like {@link #isInForce}, for a caller that has written nothing. */
     public void requireInForce() {
         if (!isInForce()) {
@@ -82,9 +101,21 @@ public final class Binding {
             return;
         }
         if (!hasEnded) {
-            own.catalog().publish(own.record(), successor);
-            hasEnded = true;
+            end(successor);
         }
         throw new TableEndedException(name);
+    }
+
+    /** Publishes the record in the log's seal, or the successor of a damaged log. Returns the one that came first. */
+    public CatalogRecord end(CatalogRecord successor) {
+        Published own = Objects.requireNonNull(published);
+        try {
+            CatalogRecord winner = own.catalog().publish(own.record(), successor);
+            hasEnded = true;
+            return winner;
+        } catch (TableEndedException e) {
+            hasEnded = true;
+            throw e;
+        }
     }
 }

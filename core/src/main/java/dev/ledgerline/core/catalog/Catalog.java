@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * write for it. So reading such a store writes nothing.
  */
 public final class Catalog {
-    static final String FOLDER = "_catalog/";
+    public static final String FOLDER = "_catalog/";
 
     private static final Pattern TABLE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final Pattern NUMBER = Pattern.compile("\\d{12}");
@@ -34,12 +34,35 @@ public final class Catalog {
     private final Store root;
     private final Cores cores;
 
-    /** @param unexamined folders that could not be read at the time, and may still hold a table of format 1 or 2 */
+    /**
+     * Ends the migration.
+     *
+     * @param unexamined folders that could not be read at the time, and may still hold a table of format 1 or 2
+     */
     public record Mark(@Tag("u") List<String> unexamined) {}
 
     public Catalog(Store root, Resources resources) {
+        this(root, root.isRemote() ? resources.cores() : Cores.inline());
+    }
+
+    private Catalog(Store root, Cores cores) {
         this.root = root;
-        this.cores = root.isRemote() ? resources.cores() : Cores.inline();
+        this.cores = cores;
+    }
+
+    /** Where the table of this name lies, for a tool that works on the store itself. Null if there is none. */
+    public static @Nullable Placement findPlacement(Store root, String name) {
+        CatalogRecord record = isName(name) ? new Catalog(root, Cores.inline()).newest(name) : null;
+        return record == null ? null : record.placement();
+    }
+
+    /** Like {@link #findPlacement}, but the table must exist. */
+    public static Placement placementOf(Store root, String name) {
+        Placement placement = findPlacement(root, name);
+        if (placement == null) {
+            throw LedgerlineException.notFound("There is no table named " + name + " in " + root.location() + ".");
+        }
+        return placement;
     }
 
     public static boolean isName(String name) {
@@ -124,12 +147,16 @@ public final class Catalog {
     /** Whether {@code record} has no successor, and is still the same: an emptied store has no successor either. */
     boolean isNewest(CatalogRecord record) {
         boolean[] holds = new boolean[2];
-        IoClass.LOG.run(() -> cores.forEachBlocking(
-                2, i -> holds[i] = i == 0 ? read(record.name(), record.number() + 1) == null : isKept(record)));
+        IoClass.LOG.run(
+                () -> cores.forEachBlocking(2, i -> holds[i] = i == 0 ? !hasSuccessor(record) : isKept(record)));
         return holds[0] && holds[1];
     }
 
-    private boolean isKept(CatalogRecord record) {
+    boolean hasSuccessor(CatalogRecord record) {
+        return read(record.name(), record.number() + 1) != null;
+    }
+
+    boolean isKept(CatalogRecord record) {
         CatalogRecord stored = fetch(record.name(), record.number());
         if (stored == null && record.isInPlace()) {
             if (awaitsMigration(record.name())) {
@@ -175,7 +202,7 @@ public final class Catalog {
         }
     }
 
-    private static String nameOf(String name, long number) {
+    public static String nameOf(String name, long number) {
         return FOLDER + name + "/" + Ordinals.descending(number);
     }
 }

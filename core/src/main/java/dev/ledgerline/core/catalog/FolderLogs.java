@@ -2,9 +2,11 @@ package dev.ledgerline.core.catalog;
 
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.Store;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells which logs a table's folder holds, whether or not the catalog names them. */
 public final class FolderLogs {
@@ -13,6 +15,9 @@ public final class FolderLogs {
     private static final String ROOTS = "checkpoints/";
     private static final String FIRST_SLOT = SLOTS + "000000000000/000000000000";
     private static final int FIRST_FORMAT_WITH_CATALOG = 3;
+
+    private static final String NOTICE =
+            "This is no slot. It keeps coordinators of formats 1 and 2 out of this folder.";
 
     private final Store metadata;
 
@@ -43,7 +48,12 @@ public final class FolderLogs {
      * @return false if such a log has the place
      */
     public boolean shutOutOldFormats() {
-        return Envelope.SLOT.create(metadata, FIRST_SLOT, "The catalog names the log of this table.") || !hasOldLog();
+        return Envelope.SLOT.create(metadata, FIRST_SLOT, NOTICE) || !hasOldLog();
+    }
+
+    /** What the object that {@link #shutOutOldFormats} stores says of itself, or null if {@code bytes} are another. */
+    public static @Nullable String noticeIn(byte[] bytes) {
+        return Arrays.equals(bytes, Envelope.SLOT.seal(NOTICE)) ? NOTICE : null;
     }
 
     private static boolean hasSlotsOrRoots(Store log) {

@@ -233,24 +233,6 @@ public final class Checkpointer {
         }
     }
 
-    /** Returns once no checkpoint of the dropped table is under way, or answers {@code busy}. */
-    public void endAfterDrop() {
-        LockWaits.await(working, ACTIVITY);
-        try {
-            if (!pipeline.isIdle() && !table.head().peek().exists()) {
-                pipeline.abandon();
-            }
-        } finally {
-            working.unlock();
-        }
-        Platform platform = storage.platform();
-        long sinceNanos = platform.nanoTime();
-        while (skipped.isWriting()) {
-            LockWaits.requirePatience(platform.nanoTime() - sinceNanos, ACTIVITY);
-            platform.sleep(POLL);
-        }
-    }
-
     /** Writes a checkpoint if the root that the log names as the newest has been deleted or damaged. */
     public void replaceLostRoot() {
         TableState state = table.head().peek();

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +29,6 @@ final class SkippedRoots {
     private final TableLog table;
     private final Platform platform;
     private final Deque<Skipped> waiting = new ConcurrentLinkedDeque<>();
-    private final AtomicInteger writers = new AtomicInteger();
 
     private record Skipped(long createdSlot, long version, long notBeforeNanos) {}
 
@@ -56,7 +54,6 @@ final class SkippedRoots {
             waiting.addFirst(next);
             return false;
         }
-        writers.incrementAndGet();
         try {
             writeIfWanted(next);
             return true;
@@ -65,13 +62,7 @@ final class SkippedRoots {
             waiting.addFirst(
                     new Skipped(next.createdSlot(), next.version(), platform.nanoTime() + RETRY_AFTER.toNanos()));
             return false;
-        } finally {
-            writers.decrementAndGet();
         }
-    }
-
-    boolean isWriting() {
-        return writers.get() > 0;
     }
 
     private void writeIfWanted(Skipped next) {

@@ -1,7 +1,6 @@
 package dev.ledgerline.core.cleanup;
 
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.replay.RootName;
@@ -12,11 +11,9 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Upkeep;
 import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -38,15 +35,13 @@ public final class Cleaner {
     private static final int LATER_ROOTS = 2;
 
     private final TableLog table;
-    private final Checkpointer checkpointer;
     private long horizonSlot;
     private long sampledSlot;
     private long sampledNanos;
     private long sweptSlot;
 
-    public Cleaner(TableLog table, Checkpointer checkpointer) {
+    public Cleaner(TableLog table) {
         this.table = table;
-        this.checkpointer = checkpointer;
     }
 
     /** How often {@link #run} is worth calling. */
@@ -56,9 +51,7 @@ public final class Cleaner {
 
     public void run() {
         TableState state = table.head().current();
-        if (!table.head().leads(state)
-                || state.identity() == null
-                || state.upkeep().hasDiverged()) {
+        if (!table.head().leads(state) || !state.exists() || state.upkeep().hasDiverged()) {
             return;
         }
         sampleHorizon(state);
@@ -69,11 +62,10 @@ public final class Cleaner {
         }
         Cleanup before = state.upkeep().cleanup();
         FloorCheck check = new FloorCheck(table, state);
-        Optional<RootName> floor = (state.exists() ? expiredRoots(state) : rootOfDroppedTable(state).stream())
-                .takeWhile(root -> root.slot() > before.floorSlot() && new Holds(table).allow(root.slot()))
+        Optional<RootName> floor = expiredRoots(state)
+                .takeWhile(root -> root.slot() > before.floorSlot())
                 .filter(check::isSound)
-                .findFirst()
-                .or(() -> rootsOfEarlierDrops(state).filter(check::isSound).findFirst());
+                .findFirst();
         Cleanup wanted = new Cleanup(
                 horizonSlot,
                 floor.map(RootName::slot).orElse(before.floorSlot()),
@@ -103,13 +95,9 @@ public final class Cleaner {
     private static List<Entry> announce(TableState draft, TableState seen, Cleanup wanted) {
         Upkeep upkeep = draft.upkeep();
         if (upkeep.hasDiverged()
-                || draft.createdSlot() != seen.createdSlot()
                 || !upkeep.cleanup().equals(seen.upkeep().cleanup())
                 || upkeep.repairedSlot() != seen.upkeep().repairedSlot()
-                || (draft.exists()
-                        && !draft.definition()
-                                .retention()
-                                .equals(seen.definition().retention()))
+                || !draft.definition().retention().equals(seen.definition().retention())
                 || draft.merges().stream().anyMatch(merge -> merge.readVersion() <= wanted.floorVersion())) {
             return List.of();
         }
@@ -164,34 +152,6 @@ public final class Cleaner {
         } catch (CorruptException e) {
             return true;
         }
-    }
-
-    private Optional<RootName> rootOfDroppedTable(TableState state) {
-        Optional<RootName> newest = table.roots()
-                .newestFirst()
-                .findFirst()
-                .filter(root -> root.createdSlot() == state.createdSlot()
-                        && isReadable(root)
-                        && !table.roots().read(root).exists());
-        if (newest.isEmpty()) {
-            checkpointer.checkpointNow();
-        }
-        return newest.filter(root -> root.slot() >= state.upkeep().repairedSlot());
-    }
-
-    /** A name that is dropped more often than its retention is never free of holds, but its older ones end. */
-    private Stream<RootName> rootsOfEarlierDrops(TableState state) {
-        long floorSlot = state.upkeep().cleanup().floorSlot();
-        if (floorSlot >= state.createdSlot()) {
-            return Stream.empty();
-        }
-        Set<Long> tables = new HashSet<>(Set.of(state.createdSlot()));
-        return table.roots()
-                .atOrBefore(state.createdSlot(), 0)
-                .takeWhile(root ->
-                        root.slot() > floorSlot && root.slot() >= state.upkeep().repairedSlot())
-                .filter(root -> tables.add(root.createdSlot()) && new Holds(table).allow(root.slot()))
-                .filter(root -> isReadable(root) && !table.roots().read(root).exists());
     }
 
     private boolean isReadable(RootName root) {

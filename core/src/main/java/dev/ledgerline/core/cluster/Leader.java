@@ -13,15 +13,12 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.MergeTracker;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.runtime.Pending;
-import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Findings;
-import dev.ledgerline.core.state.Identity;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a process does for a table during one term as its sequencer. Thread-safe. */
@@ -40,86 +37,49 @@ public final class Leader {
         this.claims = new Claims(table);
     }
 
-    /** Returns the id of the table that {@code key} has created, now or before. */
-    String create(String key, String id, TableDefinition definition, @Nullable Long checkedSlot) {
-        long arrivedMillis = table.clock().latestMillis();
-        return once(key, id, NameRefusal.ofCreate(table.name(), key), draft -> {
-            Identity last = draft.identity();
-            if (checkedSlot != null
-                    && last != null
-                    && last.createdSlot() > checkedSlot
-                    && last.mayHaveForgottenKeys()) {
-                // Its key may have been pushed out since, so its sender must check its age again.
-                throw new NotSequencerException();
-            }
-            requireRefusalsKeptSince(checkedSlot, draft);
-            return List.of(new Entry.Created(id, definition, dateOf(arrivedMillis), key));
+    /** Begins a log that nobody else knows of yet. */
+    void create(String key, String id, TableDefinition definition) {
+        // By the later of two clocks, like a commit.
+        long timeMillis = Math.max(table.clock().latestMillis(), table.nowMillis());
+        table.sequencer()
+                .submit(draft ->
+                        draft.exists() ? List.of() : List.of(new Entry.Created(id, definition, timeMillis, key)));
+    }
+
+    void seal(Request.Seal seal) {
+        // A refusal must not cost the term its marker.
+        table.sequencer().submit(draft -> {
+            requireSealable(draft, seal);
+            return List.of();
         });
-    }
-
-    /** Sends a request back to have its age checked again, if a refusal of it may have been pushed out meanwhile. */
-    private static void requireRefusalsKeptSince(@Nullable Long checkedSlot, TableState draft) {
-        Identity last = draft.identity();
-        if (checkedSlot != null && last != null && draft.slot() - 1 > checkedSlot && last.mayHaveForgottenRefusals()) {
-            throw new NotSequencerException();
-        }
-    }
-
-    /** Returns the id of the table that {@code key} has dropped, now or before. */
-    String drop(String key, String id, @Nullable Long version, @Nullable Long checkedSlot) {
-        String dropped = once(key, id, NameRefusal.ofDrop(table.name(), key, id, version), draft -> {
-            table.requireSame(draft, id);
-            if (version != null) {
-                requireRefusalsKeptSince(checkedSlot, draft);
-            }
-            return List.of(new Entry.Dropped(key));
-        });
-        if (!table.head().peek().exists()) {
-            jobs.endAfterDrop(table);
-        }
-        return dropped;
-    }
-
-    private String once(String key, String id, NameRefusal refusal, Proposal write) {
-        if (refusal.in(table.head().peek()) != null) {
-            // Writers that all create their table if it is absent must not make commits wait for an empty log.
-            decide(key, refusal, draft -> List.of(), false);
-        }
-        // Behind a lost drop, a create would leave a void slot of version 0, which misleads a search of the log.
-        return Objects.requireNonNullElse(decide(key, refusal, write, true), id);
-    }
-
-    /** Returns the table of an earlier write with this key, if any. A refusal is thrown once it is durable. */
-    private @Nullable String decide(String key, NameRefusal refusal, Proposal write, boolean opensSlot) {
-        AtomicReference<@Nullable String> earlier = new AtomicReference<>();
-        AtomicReference<@Nullable LedgerlineException> conflict = new AtomicReference<>();
-        long arrivedMillis = table.clock().latestMillis();
+        table.takeover().revokeMarker();
         table.sequencer().submit(new Proposal() {
             @Override
             public List<Entry> decide(TableState draft) {
-                earlier.set(draft.tableOfKey(key));
-                conflict.set(earlier.get() == null ? refusal.in(draft) : null);
-                if (conflict.get() != null) {
-                    return refusal.isLoggedIn(draft) ? List.of() : List.of(refusal.entry(draft, dateOf(arrivedMillis)));
-                }
-                return earlier.get() == null ? write.decide(draft) : List.of();
+                requireSealable(draft, seal);
+                return List.of(new Entry.Sealed(seal.successor()));
             }
 
+            /** A seal is never void, so whoever finds one may act on it. */
             @Override
             public boolean opensSlot() {
-                return opensSlot;
+                return true;
             }
         });
-        LedgerlineException refused = conflict.get();
-        if (refused != null) {
-            throw refused;
-        }
-        return earlier.get();
     }
 
-    /** By the later of two clocks, since a key that is dated too early makes the older ones seem to be kept too. */
-    private long dateOf(long arrivedMillis) {
-        return Math.max(arrivedMillis, table.nowMillis());
+    private void requireSealable(TableState draft, Request.Seal seal) {
+        if (!Objects.equals(draft.exists() ? draft.id() : null, seal.tableId())) {
+            throw LedgerlineException.notFound("The table " + table.name() + " was dropped. Nothing was written.");
+        }
+        Long exact = seal.version();
+        if (draft.exists()
+                && (draft.version() > seal.highestVersion() || (exact != null && exact != draft.version()))) {
+            throw LedgerlineException.conflict(
+                    "The table %s has reached version %d meanwhile, and is left as it is."
+                            .formatted(table.name(), draft.version()),
+                    draft.version());
+        }
     }
 
     Pending<CommitResult> commit(CommitRequest request, @Nullable Findings findings) {

@@ -3,6 +3,7 @@ package dev.ledgerline.core.cluster;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.log.Claim;
@@ -20,27 +21,19 @@ public sealed interface Request {
     /** The answer where there is no version or task to give. */
     long NOTHING = -1;
 
-    /** A number, and the compaction or merge, the run or the table that the request was about, if any, and whether a commit was skipped. */
+    /** A number, and the compaction or merge, or the run, that the request was about, if any, and whether a commit was skipped. */
     record Answer(
-            long number,
-            @Nullable RunId job,
-            @Nullable RunRef run,
-            @Nullable String tableId,
-            boolean skipped) {
+            long number, @Nullable RunId job, @Nullable RunRef run, boolean skipped) {
         static Answer of(long number) {
-            return new Answer(number, null, null, null, false);
+            return new Answer(number, null, null, false);
         }
 
         static Answer of(CommitResult commit) {
-            return new Answer(commit.version(), null, null, null, commit.skipped());
+            return new Answer(commit.version(), null, null, commit.skipped());
         }
 
         static Answer ofJob(@Nullable RunId job) {
-            return new Answer(0, job, null, null, false);
-        }
-
-        static Answer ofTable(String id) {
-            return new Answer(0, null, null, id, false);
+            return new Answer(0, job, null, false);
         }
     }
 
@@ -61,49 +54,31 @@ public sealed interface Request {
         return checkedAt(slot);
     }
 
-    /** Answered with the id of the table that this key has created, now or before. */
-    record Create(
-            String key,
-            String id,
-            TableDefinition definition,
-            @Nullable Long checkedSlot) implements Request {
-        public Create(String key, String id, TableDefinition definition) {
-            this(key, id, definition, null);
-        }
-
-        @Override
-        public Request checkedAt(long slot) {
-            return new Create(key, id, definition, slot);
-        }
-
+    /** For a log that is being prepared. */
+    record Create(String key, String id, TableDefinition definition) implements Request {
         @Override
         public Answer answer(Leader leader) {
-            return Answer.ofTable(leader.create(key, id, definition, checkedSlot));
+            leader.create(key, id, definition);
+            return Answer.of(0);
         }
     }
 
-    /** With a version, it conflicts unless the table is at that one. */
-    record Drop(
-            String key,
-            String id,
+    /**
+     * Ends the log. A repeat is told that it has ended, and the catalog tells by whom.
+     *
+     * @param tableId null for a log of format 1 or 2 whose last table was dropped
+     * @param version if given, it conflicts unless the table is at that one
+     * @param highestVersion it conflicts if the table has passed that one
+     */
+    record Seal(
+            CatalogRecord successor,
+            @Nullable String tableId,
             @Nullable Long version,
-            @Nullable Long checkedSlot) implements Request {
-        public Drop(String key, String id) {
-            this(key, id, null);
-        }
-
-        public Drop(String key, String id, @Nullable Long version) {
-            this(key, id, version, null);
-        }
-
-        @Override
-        public Request checkedAt(long slot) {
-            return new Drop(key, id, version, slot);
-        }
-
+            long highestVersion) implements Request {
         @Override
         public Answer answer(Leader leader) {
-            return Answer.ofTable(leader.drop(key, id, version, checkedSlot));
+            leader.seal(this);
+            return Answer.of(NOTHING);
         }
     }
 
@@ -196,7 +171,7 @@ public sealed interface Request {
             @Nullable RunId ready) implements Request {
         @Override
         public Answer answer(Leader leader) {
-            return new Answer(0, null, leader.compactor().previews(lane).visit(coordinator, ready), null, false);
+            return new Answer(0, null, leader.compactor().previews(lane).visit(coordinator, ready), false);
         }
     }
 

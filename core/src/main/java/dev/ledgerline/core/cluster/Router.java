@@ -136,6 +136,11 @@ public final class Router {
         return Reply.of(() -> serve(forwarded)).map(Envelope.MESSAGE::seal);
     }
 
+    /** What a process answers to whom the name stands for no table. */
+    public static Pending<byte[]> disown() {
+        return Pending.done(Envelope.MESSAGE.seal(Reply.DISOWNED));
+    }
+
     private Pending<Reply> serve(Forwarded forwarded) {
         if (!proof.accepts(forwarded.term(), forwarded.proof())) {
             return Pending.done(Reply.DISOWNED);

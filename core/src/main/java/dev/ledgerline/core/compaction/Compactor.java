@@ -15,7 +15,6 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.IoClass;
-import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Rewrite;
@@ -149,15 +148,6 @@ public final class Compactor {
             storage.resources().cores().forEachBlocking(chosen.size(), i -> run(chosen.get(i)));
             return !chosen.isEmpty();
         } finally {
-            lock.unlock();
-        }
-    }
-
-    /** Returns once the jobs that are under way have ended, or answers {@code busy}. */
-    public void awaitJobs() {
-        for (Size lane : Size.values()) {
-            Lock lock = Objects.requireNonNull(lanes.get(lane));
-            LockWaits.await(lock, "compacting");
             lock.unlock();
         }
     }

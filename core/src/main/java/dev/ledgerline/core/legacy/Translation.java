@@ -85,7 +85,13 @@ public final class Translation implements OldFormats {
             }
         }
         return new Identity(
-                old.id(), old.createdSlot(), old.definition(), old.dropped(), List.copyOf(keys), List.copyOf(refusals));
+                old.id(),
+                old.createdSlot(),
+                old.definition(),
+                old.dropped(),
+                List.copyOf(keys),
+                List.copyOf(refusals),
+                null);
     }
 
     private static MergePlan plan(Stored.MergePlan old) {

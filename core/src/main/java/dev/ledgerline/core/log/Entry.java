@@ -3,6 +3,7 @@ package dev.ledgerline.core.log;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunId;
@@ -53,7 +54,7 @@ public sealed interface Entry {
     record Resigned() implements Entry {}
 
     /**
-     * Version 0. A table that is dropped and created again goes on in the same log.
+     * Version 0. In formats 1 and 2, a table that was dropped and created again went on in the same log.
      *
      * @param key the hash of its idempotency key; absent in format 1
      */
@@ -65,9 +66,16 @@ public sealed interface Entry {
             @Tag("k") @Nullable String key)
             implements Entry {}
 
-    /** The table's end, with a key like that of {@link Created}. */
+    /** A table's end in formats 1 and 2, with a key like that of {@link Created}. */
     @Tag("drop")
     record Dropped(@Tag("k") @Nullable String key) implements Entry {}
+
+    /**
+     * The log's end, by a drop or a replacement. Nothing after it counts, and cleanup never reaches it. Whoever meets it
+     * publishes {@code successor} before answering.
+     */
+    @Tag("seal")
+    record Sealed(@Tag("n") CatalogRecord successor) implements Entry {}
 
     /**
      * A version.
@@ -140,7 +148,7 @@ public sealed interface Entry {
             @Tag("t") long timeMillis)
             implements Entry {}
 
-    /** The same for a create or a drop, which is remembered beyond the table's end. */
+    /** The same for a create or a drop of format 2, which is remembered beyond the table's end. */
     @Tag("refuse-name")
     record NameRefused(@Tag("k") String key, @Tag("t") long timeMillis) implements Entry {}
 

@@ -1,7 +1,9 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.replay.History;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dataFiles the table's folder
  * @param term the one term that work on this log may write in; null for background work, which any term of this process will do for
- * @param pin null for background work, which serves whichever table has the name
+ * @param pin null for background work, which serves whichever table the log holds
  */
 public record TableLog(
         String name,
@@ -92,7 +94,7 @@ public record TableLog(
     public <T> T ahead(Function<TableState, T> work) {
         record Result<T>(String tableId, T value) {}
         Result<T> result = head.ahead(state -> {
-            String id = state.requireTable(name).id();
+            String id = served(state).requireTable(name).id();
             if (pin != null) {
                 pin.check(id);
             }
@@ -102,6 +104,21 @@ public record TableLog(
             pin.require(result.tableId());
         }
         return result.value();
+    }
+
+    /** {@code newest}, unless the log has been sealed or is gone. For whoever is about to answer from it. */
+    public TableState served(TableState newest) {
+        binding().yieldTo(newest.successor());
+        CatalogRecord record = binding().record();
+        if (newest.identity() == null && record != null && record.tableId() != null) {
+            binding().requireInForce();
+            throw new LedgerlineException(
+                    ErrorCode.CORRUPT,
+                    ("The log of the table %s is gone from %s. Put it back, replace the table with"
+                                    + " `ledgerline recover --replace`, or drop it to free its name.")
+                            .formatted(name, storage.store().location()));
+        }
+        return newest;
     }
 
     /** Refuses a write that was meant for a table that has been dropped. */

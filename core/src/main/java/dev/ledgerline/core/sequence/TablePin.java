@@ -10,17 +10,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TablePin {
     private final String name;
+    private final boolean isGiven;
     private final AtomicReference<@Nullable String> id;
     private volatile @Nullable Long sentNanos;
 
     public TablePin(String name, @Nullable String id) {
         this.name = name;
+        this.isGiven = id != null;
         this.id = new AtomicReference<>(id);
     }
 
     /** Null until the request has met a table. */
     public @Nullable String id() {
         return id.get();
+    }
+
+    /** Whether the request named its table. */
+    public boolean isGiven() {
+        return isGiven;
     }
 
     /** When the first copy of the request was sent, by this process's monotonic clock. Null if it has no key. */
@@ -46,8 +53,8 @@ public final class TablePin {
     /** Throws {@code not_found} if another table is pinned. */
     public void check(String tableId) {
         if (!allows(tableId)) {
-            throw LedgerlineException.notFound(
-                    "The table " + name + " with the id " + id.get() + " was dropped. Another table has its name now.");
+            throw LedgerlineException.notFound("The table " + name + " with the id " + id.get()
+                    + " was dropped or replaced. Another table has its name now.");
         }
     }
 }

@@ -55,6 +55,7 @@ public final class Takeover {
 
     /** Tries to become the sequencer, unless that has changed since {@code seen}. */
     public void attempt(TableState seen, String address) {
+        log.binding().yieldTo(seen.successor());
         if (leadership.isResigning()) {
             throw LedgerlineException.busy("This coordinator is shutting down. Nothing was written. Try another.");
         }
@@ -107,15 +108,15 @@ public final class Takeover {
         inTurn(this::endTerm);
     }
 
+    /** Comes before an entry that ends the term, since the log then names none whose marker a reader could delete. */
+    public void revokeMarker() {
+        head.marker().revoke(head.peek().sequencer());
+    }
+
     private void endTerm() {
         TableState state = head.peek();
         Sequencer sequencer = leadership.sequencer();
         if (sequencer != null && state.isSequencedBy(sequencer.term())) {
-            if (!state.exists()) {
-                // Its folder may have been removed this moment.
-                head.probe();
-            }
-            // The log then names no term whose marker a successor could delete.
             head.marker().revoke(state.sequencer());
             sequencer.submit(draft -> List.of(new Entry.Resigned()));
         }
@@ -142,6 +143,7 @@ public final class Takeover {
 
     private void succeed(Entry.@Nullable Fence predecessor, String address) {
         TableState state = head.survey();
+        log.binding().yieldTo(state.successor());
         if (!Objects.equals(state.sequencer(), predecessor)) {
             head.probe();
             return;

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.state;
 
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.log.Entry;
 import java.util.List;
@@ -8,12 +9,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which table has a name, or had it last.
+ * Which table a log holds. One that began in format 1 or 2 may have held others before.
  *
  * @param createdSlot orders the tables that had this name
  * @param keys of the name's latest creates and drops, oldest first. Other keys end with their table, but a late copy
  *     of one of these would meet the next
- * @param refusals the latest of creates and drops, oldest first
+ * @param refusals the latest of creates and drops, oldest first. Like {@code keys}, they have since moved to the catalog
+ * @param successor the catalog record in the log's seal, or null if it has none
  */
 public record Identity(
         @Tag("i") String id,
@@ -21,7 +23,8 @@ public record Identity(
         @Tag("d") TableDefinition definition,
         @Tag("x") boolean dropped,
         @Tag("k") List<Key> keys,
-        @Tag("r") List<Refusal> refusals) {
+        @Tag("r") List<Refusal> refusals,
+        @Tag("n") @Nullable CatalogRecord successor) {
     public static final int KEPT_KEYS = 256;
 
     /** The hash of an idempotency key, and the table that its write created or dropped. */
@@ -32,37 +35,28 @@ public record Identity(
     static Identity created(@Nullable Identity before, Entry.Created entry, long slot) {
         List<Key> keys = plus(before == null ? List.of() : before.keys, entry.key(), entry.id());
         return new Identity(
-                entry.id(), slot, entry.definition(), false, keys, before == null ? List.of() : before.refusals);
+                entry.id(), slot, entry.definition(), false, keys, before == null ? List.of() : before.refusals, null);
     }
 
     Identity after(Entry.Dropped entry) {
-        return new Identity(id, createdSlot, definition, true, plus(keys, entry.key(), id), refusals);
+        return new Identity(id, createdSlot, definition, true, plus(keys, entry.key(), id), refusals, null);
     }
 
     Identity after(Entry.NameRefused entry) {
         Refusal refusal = new Refusal(entry.key(), entry.timeMillis());
-        return new Identity(id, createdSlot, definition, dropped, keys, latest(refusals, refusal));
+        return new Identity(id, createdSlot, definition, dropped, keys, latest(refusals, refusal), null);
     }
 
     public boolean hasRefused(String hash) {
         return refusals.stream().anyMatch(refusal -> refusal.hash.equals(hash));
     }
 
-    public boolean mayHaveForgottenKeys() {
-        return keys.size() >= KEPT_KEYS;
-    }
-
-    public boolean mayHaveForgottenRefusals() {
-        return refusals.size() >= KEPT_KEYS;
-    }
-
-    /** Whether refusals from {@code timeMillis} on may have been displaced by later ones. */
-    public boolean mayHaveForgottenRefusalsSince(long timeMillis) {
-        return mayHaveForgottenRefusals() && refusals.get(0).timeMillis >= timeMillis;
+    Identity after(Entry.Sealed entry) {
+        return new Identity(id, createdSlot, definition, true, keys, refusals, entry.successor());
     }
 
     Identity withDefinition(TableDefinition next) {
-        return new Identity(id, createdSlot, next, dropped, keys, refusals);
+        return new Identity(id, createdSlot, next, dropped, keys, refusals, null);
     }
 
     /** Later formats keep the key of every create, so no table that has one goes back to format 1. */

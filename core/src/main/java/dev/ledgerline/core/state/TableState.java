@@ -2,6 +2,7 @@ package dev.ledgerline.core.state;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.DatedRun;
@@ -86,6 +87,11 @@ public record TableState(
         Map<String, Long> numbers = new TreeMap<>();
         epochs.forEach((app, epoch) -> numbers.put(app, epoch.number()));
         return numbers;
+    }
+
+    /** The catalog record in the log's seal, or null if it has none. */
+    public @Nullable CatalogRecord successor() {
+        return identity == null ? null : identity.successor();
     }
 
     public Snapshot files() {

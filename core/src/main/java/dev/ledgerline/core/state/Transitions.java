@@ -64,8 +64,8 @@ public final class Transitions {
     /** Applies {@code slot}, which follows {@code state}, but no commit after {@code lastVersion}. */
     public TableState apply(TableState state, Slot slot, long lastVersion) {
         requireSameHistory(state, slot);
-        if (!slot.isFence() && !state.isSequencedBy(slot.term())) {
-            // It is void: it was in flight when a fence ended its term.
+        if (state.successor() != null || (!slot.isFence() && !state.isSequencedBy(slot.term()))) {
+            // It is void: it was in flight when a fence ended its term, or is a fence that came too late for the seal.
             return state.inNextSlot(slot.stamp());
         }
         if (slot.versionBefore() != state.version() && !(slot.isFence() && slot.unconfirmed() > 0)) {
@@ -102,6 +102,8 @@ public final class Transitions {
             return fence(state, fence);
         } else if (entry instanceof Entry.Resigned) {
             return state.withSequencer(null);
+        } else if (entry instanceof Entry.Sealed sealed) {
+            return state.withIdentity(state.requireIdentity().after(sealed)).withSequencer(null);
         } else if (entry instanceof Entry.Created created) {
             Identity identity = Identity.created(state.identity(), created, state.slot());
             return emptied(state, created.key(), 0, created.timeMillis(), identity, upkeep.forNewTable(state.slot()));

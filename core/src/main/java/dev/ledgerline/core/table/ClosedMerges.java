@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -46,7 +47,7 @@ final class ClosedMerges {
             return;
         }
         if (unvisited.isEmpty()) {
-            finder.folders().filter(name -> tables.peek(name) == null).forEach(unvisited::add);
+            finder.candidates().filter(name -> tables.peek(name) == null).forEach(unvisited::add);
         }
         for (int i = 0; i < TABLES_PER_STEP && !unvisited.isEmpty(); i++) {
             visit(unvisited.remove());
@@ -57,8 +58,9 @@ final class ClosedMerges {
 
     private void visit(String name) {
         try {
-            if (finder.summarize(name).needsWorkers()) {
-                tables.load(name).close();
+            Allowance.Share memory = finder.summarize(name).needsWorkers() ? tables.load(name) : null;
+            if (memory != null) {
+                memory.close();
             }
         } catch (LedgerlineException e) {
             LOG.debug("The merges of {} are looked for later: {}", name, e.detail());

@@ -44,8 +44,16 @@ final class Commits {
     private final Router router;
     private final EarlyLookup earlyLookup;
     private final Repeats repeats;
+    private final MisplacedFiles misplaced;
 
-    Commits(TableLog table, Planner planner, EarlyLookup earlyLookup, Router router, Recovery recovery) {
+    Commits(
+            TableLog table,
+            Planner planner,
+            EarlyLookup earlyLookup,
+            Router router,
+            Recovery recovery,
+            MisplacedFiles misplaced) {
+        this.misplaced = misplaced;
         this.table = table;
         this.pin = Objects.requireNonNull(table.pin());
         this.storage = table.storage();
@@ -135,6 +143,7 @@ final class Commits {
 
     private Pending<CommitResult> send(TableState state, CommitRequest commit) {
         Change change = commit.change();
+        misplaced.requireNone(change, pin.isGiven());
         IndexAhead.ahead(storage, planner, state, change.adds());
         boolean isSmall = change.addCount() + change.removeCount() <= URGENT_ACTIONS;
         try (Cores.Urgent unused = isSmall ? storage.resources().cores().urgent() : null) {

@@ -5,10 +5,11 @@ import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.cluster.NameRefusal;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.cluster.Peers;
-import dev.ledgerline.core.cluster.Request;
-import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Allowance;
@@ -58,7 +59,10 @@ public final class Ledger implements AutoCloseable {
     private final Store root;
     private final Resources resources;
     private final Planner planner;
+    private final Catalog catalog;
     private final OpenTables tables;
+    private final NameChanges names;
+    private final Migration migration;
     private final TableFinder finder;
     private final ClosedMerges closedMerges;
     private final StoreContact contact;
@@ -71,9 +75,14 @@ public final class Ledger implements AutoCloseable {
         this.resources = resources;
         this.planner = new Planner(resources);
         long process = resources.platform().randomLong();
+        this.catalog = new Catalog(root, resources);
         this.tables = new OpenTables(
-                resources, name -> new OpenTable(root, name, resources, planner, peers, process, this::maxTailBytes));
-        this.finder = new TableFinder(root, resources, tables);
+                resources,
+                catalog,
+                binding -> new OpenTable(root, binding, resources, planner, peers, process, this::maxTailBytes));
+        this.finder = new TableFinder(root, resources, catalog, tables);
+        this.names = new NameChanges(root, resources, catalog, tables, finder);
+        this.migration = new Migration(catalog, finder, resources.platform());
         this.closedMerges = new ClosedMerges(tables, finder, resources.platform());
         this.contact = new StoreContact(root, resources.platform(), tables);
         this.nextBallastNanos = resources.platform().nanoTime();
@@ -97,34 +106,35 @@ public final class Ledger implements AutoCloseable {
 
     /** A repeat with the same key and definition gives the table that the first made, even if that has been dropped. */
     public Table create(String name, TableDefinition definition, @Nullable String key) {
-        return create(name, definition, key, Duration.ZERO);
+        definition.requireSeparateStorage();
+        Platform platform = resources.platform();
+        String request = "create " + new String(Json.toBytes(definition), StandardCharsets.UTF_8);
+        String mark = key != null && key.startsWith(TableInfo.AWAITS_ROWS) ? TableInfo.AWAITS_ROWS : "";
+        String fresh = mark + new UUID(platform.randomLong(), platform.randomLong());
+        String id = names.create(names.keyOf(requireName(name), request, key), fresh, definition);
+        return new Table(name, id, null, finder, names);
     }
 
-    /** The same for a request whose first copy with this key was sent {@code age} ago. */
-    public Table create(String name, TableDefinition definition, @Nullable String key, Duration age) {
-        Long sentNanos = key == null ? null : resources.platform().nanoTime() - age.toNanos();
-        definition.requireSeparateStorage();
-        OpenTable table = tables.use(requireName(name));
-        Platform platform = resources.platform();
-        String hash = KeySearch.hashOrMint(
-                "create " + new String(Json.toBytes(definition), StandardCharsets.UTF_8), key, platform);
-        TableState state = table.log().head().current();
-        String id = state.tableOfKey(hash);
-        NameRefusal refusal = NameRefusal.ofCreate(name, hash);
-        LedgerlineException conflict = refusal.in(state);
-        if (id == null && conflict != null && (key == null || refusal.isLoggedIn(state))) {
-            throw conflict;
-        } else if (id == null) {
-            String mark = key != null && key.startsWith(TableInfo.AWAITS_ROWS) ? TableInfo.AWAITS_ROWS : "";
-            String fresh = mark + new UUID(platform.randomLong(), platform.randomLong());
-            id = table.router()
-                    .begin(
-                            new Request.Create(hash, fresh, definition),
-                            RequestAge.checkForName(table.log(), sentNanos, refusal))
-                    .finish()
-                    .tableId();
-        }
-        return new Table(table, id);
+    /**
+     * Makes a prepared log the table of this name, in one step for readers. A table that has the name is sealed, unless
+     * its log is damaged. A repeat with the same key and {@code expected} changes nothing.
+     *
+     * @param expected the catalog's newest record of the name, or null if it has none. It conflicts if that has changed
+     * @param highestOldVersion it conflicts, with the table's version, if the table that has the name has passed this
+     */
+    public void bind(
+            String name,
+            @Nullable CatalogRecord expected,
+            Placement placement,
+            String tableId,
+            String key,
+            long highestOldVersion) {
+        names.bind(names.keyOf(requireName(name), "bind", key), expected, placement, tableId, highestOldVersion);
+    }
+
+    /** The highest version of the table of this name that can be found, even if its log is damaged; -1 if there is none. */
+    public long highestVersion(String name) {
+        return names.highestVersion(requireName(name));
     }
 
     /** The table that has this name when the handle is first used. If there is none, its calls say so. */
@@ -134,10 +144,7 @@ public final class Ledger implements AutoCloseable {
 
     /** The table of this name and {@linkplain Table#id id}, or of any id if that is null. */
     public Table table(String name, @Nullable String id) {
-        if (tables.peek(requireName(name)) == null && !finder.hasLog(name)) {
-            throw LedgerlineException.notFound("There is no table named " + name + ".");
-        }
-        return new Table(tables.use(name), id);
+        return new Table(name, id, finder.open(requireName(name)), finder, names);
     }
 
     /**
@@ -147,7 +154,7 @@ public final class Ledger implements AutoCloseable {
      * @return null if the table is in memory already, or there is none
      */
     public Allowance.@Nullable Share admit(String name) {
-        return tables.isLoaded(requireName(name)) || !finder.hasLog(name) ? null : tables.load(name);
+        return tables.isLoaded(requireName(name)) ? null : tables.load(name);
     }
 
     /** The names of the tables, in order. */
@@ -164,7 +171,8 @@ public final class Ledger implements AutoCloseable {
     /** Carries out what another coordinator passed on through {@link Peers#call}. */
     public Pending<byte[]> receive(String table, byte[] request) {
         try (Allowance.Share unused = admit(table)) {
-            return tables.use(table).router().receive(request);
+            OpenTable open = tables.find(table);
+            return open == null ? Router.disown() : open.router().receive(request);
         }
     }
 
@@ -229,6 +237,7 @@ public final class Ledger implements AutoCloseable {
 
     /** One round of the light background work: following the logs, tending merges and sequencers, and cleanup. */
     public void tidy() {
+        migrate();
         checkContact();
         follow();
         watch();
@@ -321,6 +330,11 @@ public final class Ledger implements AutoCloseable {
         discover();
     }
 
+    /** Has the catalog name the tables of formats 1 and 2, unless that is done or was tried a moment ago. */
+    public void migrate() {
+        migration.runIfDue();
+    }
+
     /** Closes the tables that no longer fit, or opens those that others have created. */
     void discover() {
         tables.fit();
@@ -355,7 +369,7 @@ public final class Ledger implements AutoCloseable {
     }
 
     static String requireName(String name) {
-        if (!TableFinder.isName(name)) {
+        if (!Catalog.isName(name)) {
             throw LedgerlineException.badRequest(
                     "A table's name has up to 128 letters, digits, '_', '.' and '-', and starts "
                             + "with a letter or a digit.");

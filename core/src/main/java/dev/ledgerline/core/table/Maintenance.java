@@ -65,7 +65,7 @@ public final class Maintenance implements AutoCloseable {
                 kind("follow", 8, FOLLOW_EVERY, this::follow),
                 every("watch", 8, Duration.ofMillis(250), TableMaintenance::watch),
                 every("tend", 2, Duration.ofMillis(500), TableMaintenance::tend),
-                every("clean", 2, Duration.ofSeconds(1), TableMaintenance::cleanUnlessJustDropped));
+                every("clean", 2, Duration.ofSeconds(1), TableMaintenance::clean));
     }
 
     public static Maintenance start(Ledger ledger) {
@@ -74,6 +74,10 @@ public final class Maintenance implements AutoCloseable {
         maintenance.loop("discover", Duration.ofMillis(500), () -> {
             maintenance.staff();
             ledger.discover();
+            return false;
+        });
+        maintenance.loop("migrate", Duration.ofSeconds(10), () -> {
+            ledger.migrate();
             return false;
         });
         maintenance.loop("closed-merges", Duration.ofMillis(500), () -> {

@@ -3,7 +3,6 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.catalog.Binding;
-import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.cluster.BackgroundJobs;
 import dev.ledgerline.core.cluster.CompactionLeases;
 import dev.ledgerline.core.cluster.CurrentLeader;
@@ -32,7 +31,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What a process keeps for one table name, across drops. Requests reach it through a {@link Table}. Thread-safe. */
+/** What a process keeps for one table. Requests reach it through a {@link Table}. Thread-safe. */
 final class OpenTable {
     /** The objects that serve a table, measured on an empty one. */
     private static final int FIXED_BYTES = 8 << 10;
@@ -55,13 +54,13 @@ final class OpenTable {
 
     OpenTable(
             Store root,
-            String name,
+            Binding binding,
             Resources resources,
             Planner planner,
             Peers peers,
             long process,
             LongSupplier maxTailBytes) {
-        this.table = TableLog.open(root, Binding.unpublished(name, Placement.inPlace(name)), resources);
+        this.table = TableLog.open(root, binding, resources);
         if (peers.self().isEmpty()) {
             table.head().serveNoClients();
         }
@@ -90,10 +89,6 @@ final class OpenTable {
         return table;
     }
 
-    Store dataFiles() {
-        return table.dataFiles();
-    }
-
     Recovery recovery() {
         return recovery;
     }
@@ -111,7 +106,7 @@ final class OpenTable {
     }
 
     Commits commits(TableLog pinned) {
-        return new Commits(pinned, planner, earlyLookup, router, recovery);
+        return new Commits(pinned, planner, earlyLookup, router, recovery, new MisplacedFiles(root, pinned));
     }
 
     Merges merges(TableLog pinned) {

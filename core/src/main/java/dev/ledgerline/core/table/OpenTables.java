@@ -1,7 +1,13 @@
 package dev.ledgerline.core.table;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Allowance;
@@ -53,7 +59,8 @@ final class OpenTables {
 
     private final Platform platform;
     private final LocalDisk disk;
-    private final Function<String, OpenTable> opener;
+    private final Catalog catalog;
+    private final Function<Binding, OpenTable> opener;
     private final long capacityBytes;
     private final Loan memory;
     private final Allowance loading;
@@ -82,7 +89,8 @@ final class OpenTables {
 
     private record Idle(OpenTable table, long nanos) {}
 
-    OpenTables(Resources resources, Function<String, OpenTable> opener) {
+    OpenTables(Resources resources, Catalog catalog, Function<Binding, OpenTable> opener) {
+        this.catalog = catalog;
         this.platform = resources.platform();
         this.disk = resources.disk();
         this.opener = opener;
@@ -105,16 +113,52 @@ final class OpenTables {
     @Nullable
     OpenTable peek(String name) {
         OpenTable table = open.get(name);
-        return table == null || forgetIfAbandoned(table) ? null : table;
+        return table == null || forgetIfEnded(table) ? null : table;
     }
 
-    OpenTable use(String name) {
+    /** The table that had this name when this process last looked, or else has it now. Null if the name is free. */
+    @Nullable
+    OpenTable find(String name) {
+        OpenTable table = ask(name);
+        CatalogRecord record = table == null ? catalog.newest(name) : null;
+        return record == null || record.placement() == null ? table : add(opener.apply(Binding.of(catalog, record)));
+    }
+
+    /** Like {@link #peek}, and counts as asking for it. */
+    private @Nullable OpenTable ask(String name) {
         Usage usage = usages.get(name);
-        if (usage == null || forgetIfAbandoned(usage.table)) {
-            return add(name);
+        if (usage == null || forgetIfEnded(usage.table)) {
+            return null;
         }
         usage.askedNanos = platform.nanoTime();
         return usage.table;
+    }
+
+    /** The table whose log {@code record} names. */
+    OpenTable use(CatalogRecord record) {
+        while (true) {
+            OpenTable table = ask(record.name());
+            if (table == null) {
+                table = add(opener.apply(Binding.of(catalog, record)));
+            }
+            if (table.log().binding().placement().equals(record.placement())) {
+                return table;
+            } else if (table.log().binding().isInForce()) {
+                throw new TableEndedException(record.name());
+            }
+        }
+    }
+
+    /** A table that is not among the open ones until it is {@linkplain #adopt adopted}. */
+    OpenTable prepare(Binding unpublished) {
+        return opener.apply(unpublished);
+    }
+
+    /** Takes in a prepared table that has been published, unless a request has opened it meanwhile. */
+    void adopt(OpenTable published) {
+        if (peek(published.name()) == null) {
+            add(published);
+        }
     }
 
     /** Whether it is open, and has been read. */
@@ -126,17 +170,28 @@ final class OpenTables {
     /**
      * Reads a table in for a request. Closing frees nothing while requests hold a table, so those that brought one in are
      * bounded too, until they close the result.
+     *
+     * @return null if there is nothing to read in
      */
-    Allowance.Share load(String name) {
+    Allowance.@Nullable Share load(String name) {
+        CatalogRecord record = catalog.newest(name);
+        if (record == null || record.placement() == null) {
+            return null;
+        }
         Allowance.Share share = awaitRoomToLoad();
         try {
-            OpenTable table = use(name);
+            OpenTable table = use(record);
             table.log().head().current();
             share.keep(table.retainedBytes());
             remeasure(table);
             return share;
         } catch (RuntimeException e) {
             share.close();
+            // The request meets these itself, and may be a drop, which is their remedy.
+            if (e instanceof TableEndedException
+                    || (e instanceof LedgerlineException failure && failure.code() == ErrorCode.CORRUPT)) {
+                return null;
+            }
             throw e;
         }
     }
@@ -157,7 +212,7 @@ final class OpenTables {
 
     /** Measures every table again, and closes what no longer fits. To be called a few times a second. */
     synchronized void fit() {
-        open.values().forEach(this::forgetIfAbandoned);
+        open.values().forEach(this::forgetIfEnded);
         usages.values().forEach(this::measure);
         settle();
     }
@@ -177,13 +232,20 @@ final class OpenTables {
         memory.close();
     }
 
-    private synchronized OpenTable add(String name) {
+    private synchronized OpenTable add(OpenTable fresh) {
+        String name = fresh.name();
         Usage usage = usages.get(name);
         if (usage != null) {
             return usage.table;
         }
         OpenTable revived = stillInUse.remove(name);
-        usage = new Usage(revived == null || revived.log().head().isAbandoned() ? opener.apply(name) : revived);
+        boolean isSame = revived != null
+                && !hasEnded(revived)
+                && revived.log()
+                        .binding()
+                        .placement()
+                        .equals(fresh.log().binding().placement());
+        usage = new Usage(isSame ? Objects.requireNonNull(revived) : fresh);
         usage.askedNanos = platform.nanoTime();
         usages.put(name, usage);
         open.put(name, usage.table);
@@ -234,13 +296,17 @@ final class OpenTables {
         }
     }
 
-    /** Returns whether its folder was removed, so that the name starts afresh. */
-    private boolean forgetIfAbandoned(OpenTable table) {
-        boolean isAbandoned = table.log().head().isAbandoned();
-        if (isAbandoned) {
+    /** Returns whether the name must be looked up afresh. */
+    private boolean forgetIfEnded(OpenTable table) {
+        boolean hasEnded = hasEnded(table);
+        if (hasEnded) {
             remove(table);
         }
-        return isAbandoned;
+        return hasEnded;
+    }
+
+    private static boolean hasEnded(OpenTable table) {
+        return table.log().binding().hasEnded() || table.log().head().isAbandoned();
     }
 
     private synchronized void remove(OpenTable table) {

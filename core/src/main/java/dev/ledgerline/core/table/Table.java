@@ -4,30 +4,29 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionSchema;
-import dev.ledgerline.core.cleanup.Holds;
-import dev.ledgerline.core.cluster.NameRefusal;
+import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.Handles;
-import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.TablePin;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.vacuum.Vacuum;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,46 +48,49 @@ import org.jspecify.annotations.Nullable;
 public final class Table {
     public static final int MAX_HISTORY = 10_000;
 
-    private final OpenTable shared;
+    private final String name;
     private final TablePin pin;
-    private final TableLog table;
-    private final Storage storage;
-    private final Recovery recovery;
-    private final Router router;
-    private final Commits commits;
-    private final CommitHistory history;
+    private final TableFinder finder;
+    private final NameChanges names;
+    private volatile @Nullable Served served;
 
-    Table(OpenTable shared, @Nullable String id) {
-        this.shared = shared;
-        this.pin = new TablePin(shared.name(), id);
-        this.table = shared.log().pinned(pin);
-        this.storage = table.storage();
-        this.recovery = shared.recovery();
-        this.router = shared.router();
-        this.commits = shared.commits(table);
-        this.history = new CommitHistory(table);
+    /** The log that the name stood for when this handle last looked, as this handle sees it. */
+    private record Served(OpenTable shared, TableLog table, Commits commits, CommitHistory history) {}
+
+    /** @param found null if the name is yet to be looked up */
+    Table(String name, @Nullable String id, @Nullable OpenTable found, TableFinder finder, NameChanges names) {
+        this.name = name;
+        this.pin = new TablePin(name, id);
+        this.finder = finder;
+        this.names = names;
+        this.served = found == null ? null : serve(found);
     }
 
     /** Makes this the handle of one keyed request, whose write is refused once it is older than keys are kept. */
     public Table forRequestOfAge(Duration age) {
-        pin.setSentNanos(storage.platform().nanoTime() - age.toNanos());
+        pin.setSentNanos(finder.platform().nanoTime() - age.toNanos());
         return this;
     }
 
     public String name() {
-        return table.name();
+        return name;
     }
 
     /** Tells this table from others of the same name. Reads the log only if no call has been answered yet. */
     public String id() {
         String id = pin.id();
-        return id == null ? table.current().id() : id;
+        return id == null ? serving(on -> on.table.current().id()) : id;
+    }
+
+    /** Where its data files lie. */
+    public Store folder() {
+        return resolved().table.dataFiles();
     }
 
     public TableInfo describe(At at) {
         return atVersion(
                 at,
-                (head, state) -> new TableInfo(
+                (table, head, state) -> new TableInfo(
                         state.version(),
                         Instant.ofEpochMilli(state.timeMillis()),
                         state.files().liveFiles(),
@@ -96,7 +98,8 @@ public final class Table {
                         state.upkeep().checkpointVersion(),
                         state.definition(),
                         state.id(),
-                        shared.dataFiles().location(),
+                        table.dataFiles().location(),
+                        table.storage().store().location(),
                         head.slot(),
                         head.sequencerAddress(),
                         state.files().runs().size(),
@@ -109,7 +112,7 @@ public final class Table {
 
     /** Runs {@code work} on a version, and again on the same files in other runs if it meets a damaged object. */
     public <T> T reading(At at, Function<View, T> work) {
-        return atVersion(at, (head, state) -> work.apply(View.of(state, storage)));
+        return atVersion(at, (table, head, state) -> work.apply(View.of(state, table.storage())));
     }
 
     /**
@@ -117,16 +120,20 @@ public final class Table {
      * {@code work} runs again, so nothing that it has seen may reach a client before this returns.
      */
     public <T> T readingAhead(At at, Function<View, T> work) {
-        recovery.checkOnce();
-        return recovery.around(
-                () -> table.ahead(head -> atVersion(head, at, state -> work.apply(View.of(state, storage)))));
+        return serving(on -> {
+            Recovery recovery = on.shared.recovery();
+            recovery.checkOnce();
+            return recovery.around(() -> on.table.ahead(
+                    head -> atVersion(on.table, head, at, state -> work.apply(View.of(state, on.table.storage())))));
+        });
     }
 
     /** Reports damage that was met too late to try again, so that the next read avoids it. */
     public void recoverFrom(CorruptException damage) {
         RunId id = RunId.ofObject(damage.objectName());
-        if (id != null) {
-            recovery.avoid(id, damage);
+        Served on = served;
+        if (id != null && on != null) {
+            on.shared.recovery().avoid(id, damage);
         }
     }
 
@@ -136,27 +143,34 @@ public final class Table {
 
     /** For a commit with these options. A repeat is read by the columns that its first copy was read by. */
     public ChangeBuilder newChange(CommitOptions options) {
-        return commits.newChange(table.current(), options);
+        return serving(on -> on.commits.newChange(on.table.current(), options));
     }
 
     /** For an import, which reads actions by the columns that the table is about to have. */
     public ChangeBuilder newChange(ActionSchema schema) {
-        return new ChangeBuilder(schema, storage.runs(), table.current().slot(), storage.resources());
+        return serving(on -> new ChangeBuilder(
+                schema,
+                on.table.storage().runs(),
+                on.table.current().slot(),
+                on.table.storage().resources()));
     }
 
     /** For an import, whose actions are checked and sorted already: a run of a change. */
     public RunWriter newRun() {
-        return storage.runs().writer(table.current().slot(), ChangeBuilder.INLINE_LIMIT_BYTES, Use.COMMIT);
+        return serving(on -> on.table
+                .storage()
+                .runs()
+                .writer(on.table.current().slot(), ChangeBuilder.INLINE_LIMIT_BYTES, Use.COMMIT));
     }
 
     /** Like {@link #accept} and {@link #commitForResult}, but knows a repeat whose runs are gone. */
     public CommitResult commitHandle(byte[] handle, CommitOptions options) {
-        return commits.commitHandle(handle, options);
+        return serving(on -> on.commits.commitHandle(handle, options));
     }
 
     /** Checks the handle of runs that a client wrote to the store itself. */
     public Change accept(byte[] handle) {
-        return Handles.accept(storage, table.current(), handle);
+        return serving(on -> Handles.accept(on.table.storage(), on.table.current(), handle));
     }
 
     /** Commits what {@link #newChange} or {@link #accept} gave, and returns its version once that is durable. */
@@ -166,7 +180,7 @@ public final class Table {
 
     /** Like {@link #commit}, and tells whether it was skipped for its epoch. */
     public CommitResult commitForResult(Change change, CommitOptions options) {
-        return commits.commit(change, options);
+        return serving(on -> on.commits.commit(change, options));
     }
 
     /** Commits a few JSON Lines, mostly without asking the store for the newest state first. */
@@ -176,12 +190,13 @@ public final class Table {
 
     /** Like {@link #commitLines}, but leaves the wait for the log to the caller, which keeps {@code lines} until it has finished. */
     public Pending<CommitResult> beginCommit(byte[] lines, int length, CommitOptions options) {
-        return commits.commitLines(lines, length, options);
+        return serving(on -> on.commits.commitLines(lines, length, options))
+                .retrying(TableEndedException.class, ended -> beginCommit(lines, length, options));
     }
 
     /** Like {@link #commit}, for an import: removing a path that is not live just leaves a removal record. */
     public long adopt(Change change, CommitOptions options) {
-        return commits.adopt(change, options);
+        return serving(on -> on.commits.adopt(change, options));
     }
 
     public long alter(TableChange change) {
@@ -189,15 +204,16 @@ public final class Table {
     }
 
     public long alter(TableChange change, CommitOptions options) {
-        return Ballast.forAlter(shared.root()).releasingOnFailure(() -> commits.alter(change, options));
+        return serving(
+                on -> Ballast.forAlter(on.shared.root()).releasingOnFailure(() -> on.commits.alter(change, options)));
     }
 
     /** Commits a new version with exactly the files and epochs of {@code version}. The definition stays as it is. */
     public long restore(long version, CommitOptions options) {
-        return withHead(head -> commits.restore(head, version, options));
+        return withHead((on, head) -> on.commits.restore(head, version, options));
     }
 
-    /** Ends the table. Its data files stay where they are. */
+    /** Ends the table. Its folder stays as it is, and is never used again. */
     public void drop() {
         drop(null);
     }
@@ -209,20 +225,7 @@ public final class Table {
 
     /** With a version, it conflicts unless that is the table's newest. */
     public void drop(@Nullable String key, @Nullable Long version) {
-        String hash = KeySearch.hashOrMint("drop", key, storage.platform());
-        TableState state = table.head().current();
-        String dropped = state.tableOfKey(hash);
-        if (dropped == null) {
-            String id = state.requireTable(name()).id();
-            pin.check(id);
-            new Holds(table).keep(state);
-            NameRefusal refusal = version == null ? null : NameRefusal.ofDrop(name(), hash, id, version);
-            dropped = Objects.requireNonNull(router.begin(
-                            new Request.Drop(hash, id, version),
-                            RequestAge.checkForName(table, pin.sentNanos(), refusal))
-                    .finish()
-                    .tableId());
-        }
+        String dropped = names.drop(names.keyOf(name, "drop", key), pin, version);
         if (!pin.allows(dropped)) {
             throw LedgerlineException.badRequest(
                     "This Idempotency-Key dropped an earlier table of this name. Nothing was written. Give each write a key of its own.");
@@ -234,13 +237,12 @@ public final class Table {
      * Writes a checkpoint of the newest version and returns that version. A full one shares no object with any other.
      */
     public long checkpoint(boolean full) {
-        table.current();
-        return router.send(new Request.Checkpoint(full));
+        return resolved().shared.router().send(new Request.Checkpoint(full));
     }
 
     public CommitView commitAt(long version) {
         return version == 0
-                ? withHead(history::creation)
+                ? withHead((on, head) -> on.history.creation(head))
                 : commits(version, version).get(0);
     }
 
@@ -249,7 +251,7 @@ public final class Table {
      * hold.
      */
     public List<CommitView> commits(long first, long last) {
-        return withHead(head -> history.commits(head, first, last));
+        return withHead((on, head) -> on.history.commits(head, first, last));
     }
 
     /** Up to {@code limit} retained versions before {@code beforeVersion}, newest first. */
@@ -257,19 +259,19 @@ public final class Table {
         if (limit < 1 || limit > MAX_HISTORY) {
             throw LedgerlineException.badRequest("The limit must be from 1 to " + MAX_HISTORY + ".");
         }
-        return withHead(head -> history.history(head, beforeVersion, limit));
+        return withHead((on, head) -> on.history.history(head, beforeVersion, limit));
     }
 
     /** Like {@link #history}, for a reader that can do without the versions whose slots the store has lost. */
     public List<CommitInfo> readableHistory(long beforeVersion, int limit) {
-        return withHead(head -> history.readable(head, beforeVersion, limit));
+        return withHead((on, head) -> on.history.readable(head, beforeVersion, limit));
     }
 
     /** How many columns there were at the retained version {@code first}, and after each alter up to {@code last}. */
     public NavigableMap<Long, Integer> columnCounts(long first, long last) {
         NavigableMap<Long, Integer> counts = new TreeMap<>();
-        counts.put(first, read(At.version(first)).definition().schema().size());
-        counts.putAll(withHead(head -> history.columnCounts(head, first, last)));
+        counts.put(first, read(At.version(first)).definition().leaves().size());
+        counts.putAll(withHead((on, head) -> on.history.columnCounts(head, first, last)));
         return counts;
     }
 
@@ -277,39 +279,52 @@ public final class Table {
      * Checks every sum of the newest version, and compares its files with a replay of the log alone. Writes nothing.
      */
     public VerifyReport verify() {
-        table.current();
-        VerifyReport report = shared.verify();
-        // The pass is shared, and reads whichever table has the name.
-        table.current();
+        Served on = resolved();
+        VerifyReport report = on.shared.verify();
+        // The pass is shared, and reads whatever the log holds by then.
+        on.table.current();
         return report;
     }
 
     public Merges merges() {
-        return shared.merges(table);
+        Served on = resolvedOnce();
+        return on.shared.merges(on.table);
     }
 
     public Vacuum vacuum() {
-        return new Vacuum(table, shared.dataFiles(), Ballast.forFreeing(shared.root()), router, recovery);
+        Served on = resolvedOnce();
+        return new Vacuum(
+                on.table,
+                on.table.dataFiles(),
+                Ballast.forFreeing(on.shared.root()),
+                on.shared.router(),
+                on.shared.recovery());
     }
 
     TableLog log() {
-        return table;
+        return served().table;
     }
 
     Router router() {
-        return router;
+        return served().shared.router();
     }
 
     TableMaintenance maintenance() {
-        return shared.maintenance();
+        return served().shared.maintenance();
     }
 
-    private <T> T atVersion(At at, BiFunction<TableState, TableState, T> work) {
-        recovery.checkOnce();
-        return withHead(head -> atVersion(head, at, state -> work.apply(head, state)));
+    private interface VersionWork<T> {
+        T apply(TableLog table, TableState head, TableState state);
     }
 
-    private <T> T atVersion(TableState head, At at, Function<TableState, T> work) {
+    private <T> T atVersion(At at, VersionWork<T> work) {
+        return serving(on -> {
+            on.shared.recovery().checkOnce();
+            return withHead(on, head -> atVersion(on.table, head, at, state -> work.apply(on.table, head, state)));
+        });
+    }
+
+    private static <T> T atVersion(TableLog table, TableState head, At at, Function<TableState, T> work) {
         if (at.isNewest()) {
             return work.apply(head);
         }
@@ -321,7 +336,58 @@ public final class Table {
         });
     }
 
-    private <T> T withHead(Function<TableState, T> work) {
-        return recovery.around(() -> work.apply(table.current()));
+    private <T> T withHead(BiFunction<Served, TableState, T> work) {
+        return serving(on -> withHead(on, head -> work.apply(on, head)));
+    }
+
+    private static <T> T withHead(Served on, Function<TableState, T> work) {
+        return on.shared.recovery().around(() -> work.apply(on.table.current()));
+    }
+
+    /** The log of this handle's table, which has just been seen to exist. */
+    private Served resolved() {
+        return serving(on -> {
+            on.table.current();
+            return on;
+        });
+    }
+
+    /** The same for work that reads the log itself. */
+    private Served resolvedOnce() {
+        Served on = served();
+        TableState known = on.table.head().peek();
+        return known.exists() && known.id().equals(pin.id()) ? on : resolved();
+    }
+
+    /** Starts again if the log has ended. The pin then keeps a call that was meant for its table from the next. */
+    private <T> T serving(Function<Served, T> work) {
+        while (true) {
+            Served on = served();
+            try {
+                return work.apply(on);
+            } catch (LedgerlineException e) {
+                // The folder of a table that has ended may be removed at any moment, with its seal.
+                boolean mayHaveEnded = e instanceof TableEndedException
+                        || e.code() == ErrorCode.CORRUPT
+                        || (e.code() == ErrorCode.BUSY && on.table.head().isAbandoned());
+                if (!mayHaveEnded || on.table.binding().isInForce()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Served served() {
+        Served on = served;
+        if (on == null || on.table.binding().hasEnded()) {
+            on = serve(finder.require(name));
+            served = on;
+        }
+        return on;
+    }
+
+    private Served serve(OpenTable shared) {
+        TableLog table = shared.log().pinned(pin);
+        return new Served(shared, table, shared.commits(table), new CommitHistory(table));
     }
 }

@@ -3,30 +3,34 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.log.Origin;
 import dev.ledgerline.core.memory.Allowance;
-import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.BeingCopiedException;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds the tables of a store, whether or not they are open. Thread-safe. */
 final class TableFinder {
-    private static final Pattern TABLE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
+    private static final Logger LOG = LoggerFactory.getLogger(TableFinder.class);
     private static final Duration DISCOVER_EVERY = Duration.ofSeconds(5);
 
     /** While not all tables fit, one that is closed gets a turn this often, for its cleanup and its merges. */
@@ -34,10 +38,15 @@ final class TableFinder {
 
     private static final int SUMMARY_BYTES = 256;
     private static final int READ_AT_ONCE = 4;
+    /** Names that were free are looked at again in turn, so many in each round. */
+    private static final int FREE_PER_ROUND = 50;
 
     private final Store root;
     private final Resources resources;
+    private final Catalog catalog;
     private final OpenTables tables;
+    /** Those that were looked at longest ago first. */
+    private final Set<String> free = Collections.synchronizedSet(new LinkedHashSet<>());
 
     private volatile long nextDiscoveryNanos;
     private volatile long nextTurnNanos;
@@ -45,6 +54,8 @@ final class TableFinder {
 
     /** What a log said at a slot. The id is null if there was no table. */
     record Summary(long slot, @Nullable String id, long version, boolean needsWorkers) {
+        static final Summary NONE = new Summary(-1, null, 0, false);
+
         static Summary of(TableState state) {
             return new Summary(
                     state.slot(),
@@ -54,9 +65,10 @@ final class TableFinder {
         }
     }
 
-    private record SummaryKey(TableFinder finder, String name) {}
+    private record SummaryKey(TableFinder finder, Placement placement) {}
 
-    TableFinder(Store root, Resources resources, OpenTables tables) {
+    TableFinder(Store root, Resources resources, Catalog catalog, OpenTables tables) {
+        this.catalog = catalog;
         this.root = root;
         this.resources = resources;
         this.tables = tables;
@@ -64,13 +76,49 @@ final class TableFinder {
         this.nextTurnNanos = nextDiscoveryNanos + TURN_EVERY.toNanos();
     }
 
-    static boolean isName(String name) {
-        return TABLE_NAME.matcher(name).matches();
+    Platform platform() {
+        return resources.platform();
+    }
+
+    /** Null if the name is free but has been used, so that a drop may be a repeat. */
+    @Nullable
+    OpenTable open(String name) {
+        OpenTable table = tables.find(name);
+        if (table == null && catalog.newest(name) == null) {
+            throw notFound(name, null);
+        }
+        return table;
+    }
+
+    /** Like {@link #open}, but the table must exist. */
+    OpenTable require(String name) {
+        OpenTable table = open(name);
+        if (table == null) {
+            throw notFound(name, catalog.newest(name));
+        }
+        return table;
+    }
+
+    /** @param newest the name's record, if it has one */
+    LedgerlineException notFound(String name, @Nullable CatalogRecord newest) {
+        String hint = "";
+        if (newest != null) {
+            hint = " It was dropped. While its folder or a backup is left, `ledgerline recover` brings it back.";
+        } else if (!new FolderLogs(root.under(name)).logs().isEmpty()) {
+            hint = " " + unnamedLogIn(name);
+        }
+        return LedgerlineException.notFound("There is no table named " + name + "." + hint);
+    }
+
+    String unnamedLogIn(String name) {
+        return ("The folder %s holds a log that the store's catalog does not name. If it is a whole copy of a table,"
+                        + " make it one with `ledgerline recover %s --from %s`. Otherwise remove it.")
+                .formatted(root.under(name).location(), name, root.location());
     }
 
     /** The names of the tables, in order. */
     List<String> names() {
-        List<String> folders = folders().toList();
+        List<String> folders = catalog.names();
         boolean[] exist = new boolean[folders.size()];
         AtomicInteger next = new AtomicInteger();
         resources.cores().forEachBlocking(Math.min(READ_AT_ONCE, exist.length), reader -> {
@@ -86,24 +134,33 @@ final class TableFinder {
 
     /** As of the end of the log. It opens no table, so that asking after many closes none that is in use. */
     Summary summarize(String name) {
-        OpenTable open = tables.peek(name);
-        if (open != null) {
-            try (Allowance.Share unused = tables.isLoaded(name) ? null : tables.awaitRoomToLoad()) {
-                return Summary.of(open.log().head().current());
+        while (true) {
+            try {
+                OpenTable open = tables.peek(name);
+                if (open == null) {
+                    return summarizeClosed(catalog.newest(name));
+                }
+                try (Allowance.Share unused = tables.isLoaded(name) ? null : tables.awaitRoomToLoad()) {
+                    return Summary.of(open.log().served(open.log().head().current()));
+                }
+            } catch (TableEndedException e) {
+                LOG.debug("Looking for {} again: {}", name, e.detail());
             }
         }
-        SummaryKey key = new SummaryKey(this, name);
-        Binding binding = Binding.unpublished(name, Placement.inPlace(name));
+    }
+
+    private Summary summarizeClosed(@Nullable CatalogRecord record) {
+        if (record == null || record.placement() == null) {
+            return Summary.NONE;
+        }
+        TableLog table = TableLog.open(root, Binding.of(catalog, record), resources);
+        SummaryKey key = new SummaryKey(this, record.placement());
         Summary known = resources.cache().peek(key);
-        if (known != null
-                && new Log(Storage.of(root, name, resources), binding)
-                        .list(known.slot, 2)
-                        .equals(known.slot < 0 ? List.of() : List.of(known.slot))) {
+        if (known != null && table.log().list(known.slot, 2).equals(List.of(known.slot))) {
             return known;
         }
         try (Allowance.Share unused = tables.awaitRoomToLoad()) {
-            Summary found =
-                    Summary.of(TableLog.open(root, binding, resources).head().probe());
+            Summary found = Summary.of(table.served(table.head().probe()));
             resources.cache().put(key, found, SUMMARY_BYTES);
             return found;
         }
@@ -118,29 +175,26 @@ final class TableFinder {
         long spare = tables.spareCount();
         if (spare > 0) {
             nextDiscoveryNanos = now + DISCOVER_EVERY.toNanos();
-            List<String> found = closed(folders()).limit(spare).toList();
-            found.forEach(tables::use);
+            synchronized (free) {
+                free.stream().limit(FREE_PER_ROUND).toList().forEach(free::remove);
+            }
+            int found = openSome(candidates().filter(name -> !free.contains(name)), spare)
+                    .size();
             // The rest follow once these have been read, and their sizes are known.
-            nextDiscoveryNanos = found.size() == spare ? now : nextDiscoveryNanos;
+            nextDiscoveryNanos = found == spare ? now : nextDiscoveryNanos;
         } else if (now - nextTurnNanos >= 0) {
             nextTurnNanos = now + TURN_EVERY.toNanos();
-            Optional<String> next = closed(folders().filter(name -> name.compareTo(lastTurn) > 0))
-                    .findFirst();
-            lastTurn = next.orElse("");
-            next.ifPresent(tables::use);
+            List<String> next = openSome(candidates().filter(name -> name.compareTo(lastTurn) > 0), 1);
+            lastTurn = next.isEmpty() ? "" : next.get(0);
         }
-    }
-
-    /** Slot 0 is a fence, so it is never deleted. */
-    boolean hasLog(String name) {
-        Store folder = root.under(name).under(Storage.FOLDER);
-        return Origin.isIn(folder) || !folder.list("", "", 1).isEmpty();
     }
 
     /** A table that cannot be read counts, so that it cannot hide the others. Its own calls report the cause. */
     private boolean exists(String name) {
         try {
-            return summarize(name).id != null;
+            CatalogRecord record = catalog.newest(name);
+            // A drop takes effect for all with its record, but one of format 1 or 2 has none.
+            return record != null && record.placement() != null && (!record.isInPlace() || summarize(name).id != null);
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.BUSY && !(e instanceof BeingCopiedException)) {
                 throw e;
@@ -149,20 +203,27 @@ final class TableFinder {
         }
     }
 
+    private List<String> openSome(Stream<String> names, long limit) {
+        return names.filter(name -> tables.peek(name) == null && tryOpen(name))
+                .limit(limit)
+                .toList();
+    }
+
     /** One that fails now is left for the next look, so that it cannot keep the others closed. */
-    private boolean canBeOpened(String name) {
+    private boolean tryOpen(String name) {
         try {
-            return IoClass.LOG.call(() -> hasLog(name));
+            if (tables.find(name) != null) {
+                return true;
+            }
+            free.add(name);
         } catch (LedgerlineException e) {
-            return false;
+            LOG.debug("{} is opened later: {}", name, e.detail());
         }
+        return false;
     }
 
-    private Stream<String> closed(Stream<String> names) {
-        return names.filter(name -> tables.peek(name) == null && canBeOpened(name));
-    }
-
-    Stream<String> folders() {
-        return root.folders("").stream().filter(TableFinder::isName).sorted();
+    /** The names that tables may have, in order. */
+    Stream<String> candidates() {
+        return catalog.names().stream();
     }
 }

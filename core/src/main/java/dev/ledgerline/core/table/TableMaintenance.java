@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cleanup.Cleaner;
 import dev.ledgerline.core.cluster.CurrentLeader;
 import dev.ledgerline.core.cluster.Leader;
@@ -10,7 +11,6 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.cluster.SequencerWatch;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.prefetch.RunKeeper;
-import dev.ledgerline.core.replay.Roots;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
@@ -34,8 +34,6 @@ final class TableMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(TableMaintenance.class);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
     private static final Duration CHECK_ROOT_EVERY = Duration.ofSeconds(30);
-    private static final Duration REST_AFTER_DROP = Duration.ofSeconds(10);
-    private static final int MOST_SLOTS_OF_EARLIER_TABLES = 100;
 
     private final Store root;
     private final TableLog table;
@@ -91,7 +89,7 @@ final class TableMaintenance {
     void follow() {
         round("following", () -> {
             feed.retry();
-            TableState state = table.head().current();
+            TableState state = table.served(table.head().current());
             // Only the sequencer can publish a way around damage.
             if (state.upkeep().hasDiverged() && hasPeers && !table.head().mayBeHalfCopied()) {
                 router.takeOver(state);
@@ -128,19 +126,9 @@ final class TableMaintenance {
         });
     }
 
-    /** Cleanup writes a root for a dropped table, and right after the drop is when people remove its folder. */
-    void cleanUnlessJustDropped() {
-        if (table.head().peek().exists() || table.head().sinceLastMove().compareTo(REST_AFTER_DROP) >= 0) {
-            clean();
-        }
-    }
-
     void clean() {
         TableState state = table.head().peek();
-        if (state.identity() != null) {
-            if (hasLongWayFromRoot(state)) {
-                ifLeading("first checkpoint", leader -> leader.checkpointer().checkpointNow() > 0);
-            }
+        if (state.exists()) {
             ifLeading("cleanup", leader -> {
                 rest("cleanup", Cleaner.period(state.definition()));
                 return Ballast.forFreeing(root).releasingOnFailure(() -> {
@@ -154,14 +142,6 @@ final class TableMaintenance {
                 return true;
             });
         }
-    }
-
-    /** A name whose tables are dropped before their first checkpoint would otherwise be replayed through all of them. */
-    private static boolean hasLongWayFromRoot(TableState state) {
-        return state.exists()
-                && state.version() > 0
-                && Roots.newestOf(state) == null
-                && state.createdSlot() - state.upkeep().cleanup().floorSlot() > MOST_SLOTS_OF_EARLIER_TABLES;
     }
 
     TableStatus status() {
@@ -193,7 +173,7 @@ final class TableMaintenance {
         }
         try {
             return recovery.around(work);
-        } catch (NotSequencerException e) {
+        } catch (NotSequencerException | TableEndedException e) {
             return false;
         } catch (RuntimeException e) {
             failedRounds.incrementAndGet();

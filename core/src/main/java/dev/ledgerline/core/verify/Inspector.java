@@ -1,6 +1,7 @@
 package dev.ledgerline.core.verify;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Printout;
 import dev.ledgerline.core.log.Slot;
@@ -37,6 +38,11 @@ public final class Inspector {
             if (name.endsWith(".json")) {
                 new String(bytes, StandardCharsets.UTF_8).lines().forEach(lines);
             }
+            return;
+        }
+        String notice = FolderLogs.noticeIn(bytes);
+        if (notice != null) {
+            lines.accept(notice);
             return;
         }
         Envelope kind = Envelope.kindOf(bytes);

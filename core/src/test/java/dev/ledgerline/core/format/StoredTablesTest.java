@@ -15,6 +15,7 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.table.Merges;
+import dev.ledgerline.core.table.TableFixture;
 import dev.ledgerline.core.verify.Inspector;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,7 +69,7 @@ class StoredTablesTest {
     @ParameterizedTest
     @MethodSource("tables")
     void theLogAloneLeadsFromTheOldestRootToTheSameAnswers(MemoryStore store) {
-        List<String> roots = store.list("t/_ledgerline/checkpoints/", "", 1000);
+        List<String> roots = store.list(TableFixture.logFolder(store) + "checkpoints/", "", 1000);
         store.delete(roots.subList(0, roots.size() - 1));
 
         assertEveryVersion(store);

@@ -7,6 +7,7 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -191,7 +192,11 @@ final class Client {
                 .filter(candidate -> world.scheduler.isCurrent(candidate.tasks))
                 .findFirst()
                 .orElseThrow();
-        return TableFixture.stored(Storage.of(coordinator.store, table.name(), coordinator.resources), change);
+        return TableFixture.stored(
+                Storage.in(
+                        Catalog.placementOf(world.store.objects(), table.name()).logFolder(coordinator.store),
+                        coordinator.resources),
+                change);
     }
 
     private CommitInfo requireTrue(CommitInfo commit) {

@@ -72,7 +72,7 @@ final class Contention {
     }
 
     private void loseMarkers() {
-        List<String> markers = world.store.objects().list(Truth.FOLDER + "terms/", "", Integer.MAX_VALUE);
+        List<String> markers = world.store.objects().list(world.truth.folder() + "terms/", "", Integer.MAX_VALUE);
         markers.forEach(marker -> world.truth.count("marker lost"));
         world.store.objects().delete(markers);
     }

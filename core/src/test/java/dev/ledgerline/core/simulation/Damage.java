@@ -57,12 +57,13 @@ final class Damage {
     /** A cleaner syncs a root, and then checks it. Damage after that is damage to the only copy. */
     void see(StoreStep step) {
         List<Object> call = Arrays.asList(world.scheduler.current(), step.name());
-        if (!step.name().startsWith(Truth.FOLDER + "checkpoints/")) {
+        if (!step.name().startsWith(world.truth.folder() + "checkpoints/")) {
             return;
         } else if (step.kind() == StoreStep.Kind.CREATE) {
             creating.add(call);
         } else if (step.kind() == StoreStep.Kind.SYNC && !creating.remove(call)) {
-            neededByFloor.addAll(neededBy(step.name().substring(Truth.FOLDER.length())));
+            neededByFloor.addAll(
+                    neededBy(step.name().substring(world.truth.folder().length())));
         }
     }
 
@@ -71,7 +72,7 @@ final class Damage {
             return;
         }
         String victim = world.pick(rebuildable.subList(Math.max(0, rebuildable.size() - RECENT), rebuildable.size()));
-        List<String> names = objects.list(Truth.FOLDER + victim, "", 1);
+        List<String> names = objects.list(world.truth.folder() + victim, "", 1);
         if (names.isEmpty() || neededByFloor.contains(victim) || !spoiled.add(victim)) {
             return;
         }
@@ -90,7 +91,7 @@ final class Damage {
     }
 
     private void raiseFloor(String rootName) {
-        assertThat(objects.size(Truth.FOLDER + rootName))
+        assertThat(objects.size(world.truth.folder() + rootName))
                 .as("the root of the announced floor")
                 .isPositive();
         assertThat(neededBy(rootName)).as("what the announced floor needs").noneMatch(spoiled::contains);
@@ -100,7 +101,7 @@ final class Damage {
         Set<String> needed = new HashSet<>(Set.of(rootName));
         TableState root = spoiled.contains(rootName)
                 ? null
-                : Envelope.ROOT.read(objects, Truth.FOLDER + rootName, TableState.class);
+                : Envelope.ROOT.read(objects, world.truth.folder() + rootName, TableState.class);
         if (root != null) {
             root.layout().named().forEach(id -> needed.add(id.objectName("")));
         }

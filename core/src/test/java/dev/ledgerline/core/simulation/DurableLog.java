@@ -1,17 +1,23 @@
 package dev.ledgerline.core.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
-import dev.ledgerline.core.snapshot.Storage;
 import java.util.HexFormat;
 import java.util.function.ObjLongConsumer;
 
-/** The entries of one name's log, as their slots become durable. */
+/** The entries of the logs that one name stands for in turn, as their slots and records become durable. */
 final class DurableLog {
     private final World world;
-    private final String folder;
+    private final String name;
+    private String folder;
+    private CatalogRecord seal;
+    private long nextRecord;
     private String markerName;
     private boolean followsFence;
     private long term;
@@ -20,14 +26,13 @@ final class DurableLog {
 
     DurableLog(World world, String name) {
         this.world = world;
-        this.folder = name + "/" + Storage.FOLDER + "/";
-        this.nextSlotName = folder + Log.nameOf(0);
+        this.name = name;
     }
 
     /** Shows each entry of the next slot to {@code reader}, with the slot's number. Returns false if there is none yet. */
     boolean advance(ObjLongConsumer<Entry> reader) {
-        if (!world.store.isDurable(nextSlotName)) {
-            return false;
+        if (nextSlotName == null || !world.store.isDurable(nextSlotName)) {
+            return advanceCatalog();
         }
         Slot slot = Envelope.SLOT.read(world.store.objects(), nextSlotName, Slot.class);
         if (slot.entries().get(0) instanceof Entry.Fence fence) {
@@ -45,6 +50,38 @@ final class DurableLog {
         }
         followsFence = slot.isFence();
         nextSlotName = folder + Log.nameOf(++nextSlot);
+        if (slot.entries().get(0) instanceof Entry.Sealed sealed) {
+            assertThat(slot.term())
+                    .as("the term of a seal, which is never void")
+                    .isEqualTo(term);
+            seal = sealed.successor();
+            nextSlotName = null;
+        }
+        return true;
+    }
+
+    /** With a closing slash. Null until the name has been given to a table. */
+    String folder() {
+        return folder;
+    }
+
+    private boolean advanceCatalog() {
+        String object = Catalog.nameOf(name, nextRecord);
+        if (!world.store.isDurable(object)) {
+            return false;
+        }
+        CatalogRecord record = Envelope.CATALOG.read(world.store.objects(), object, CatalogRecord.class);
+        assertThat(nextSlotName)
+                .as("the next slot of a log that has a successor")
+                .isNull();
+        assertThat(seal).as("the seal before %s", record).isIn(record, null);
+        nextRecord++;
+        seal = null;
+        if (record.placement() != null) {
+            folder = record.placement().logPath() + "/";
+            nextSlot = 0;
+            nextSlotName = folder + Log.nameOf(0);
+        }
         return true;
     }
 

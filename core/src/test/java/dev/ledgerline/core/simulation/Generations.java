@@ -47,6 +47,7 @@ final class Generations {
         EVERY_COPY_GETS_THE_FIRST_ANSWER,
         AN_ANSWER_IS_IN_THE_LOG,
         A_MERGE_ENDS_ONCE,
+        A_FOLDER_IS_USED_ONCE,
         A_DROPPED_TABLE_NEVER_COMES_BACK,
         A_PLAN_HAS_THE_FILES_OF_THE_TABLE_THAT_IT_NAMES
     }
@@ -54,6 +55,7 @@ final class Generations {
     /** One table that has had the name. */
     static final class Generation {
         final String id;
+        final String location;
         /** The paths of each version. */
         final List<Set<String>> versions = new ArrayList<>(List.of(Set.of()));
 
@@ -65,7 +67,8 @@ final class Generations {
         /** The number of the first request that was made after a drop of this table had been acknowledged. */
         private int knownDroppedFrom = Integer.MAX_VALUE;
 
-        private Generation(String id) {
+        private Generation(String id, String location) {
+            this.location = location;
             this.id = id;
         }
     }
@@ -217,9 +220,14 @@ final class Generations {
             long number =
                     created.definition().keyRetention().minus(KEY_RETENTION).toSeconds();
             tookEffect(requests.get((int) number), created.id());
-            newest = new Generation(created.id());
+            newest = new Generation(
+                    created.id(), log.folder().substring(0, log.folder().indexOf('/')));
+            require(
+                    Rule.A_FOLDER_IS_USED_ONCE,
+                    tables.values().stream().noneMatch(other -> other.location.equals(newest.location)),
+                    newest.location);
             tables.put(newest.id, newest);
-        } else if (entry instanceof Entry.Dropped) {
+        } else if (entry instanceof Entry.Sealed) {
             boolean asked = requests.stream()
                     .anyMatch(drop -> drop.kind == Kind.DROP && newest.equals(drop.table) && drop.liveCopies > 0);
             require(Rule.A_WRITE_REACHES_ONLY_THE_TABLE_THAT_IT_NAMES, asked, "a drop of", newest.id);

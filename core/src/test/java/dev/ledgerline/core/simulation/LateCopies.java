@@ -57,10 +57,15 @@ final class LateCopies {
     }
 
     private void drop(Client client, Generation table) {
-        send(client, generations.newRequest(Kind.DROP, table), (ledger, key) -> {
+        Optional<Boolean> dropped = send(client, generations.newRequest(Kind.DROP, table), (ledger, key) -> {
             open(ledger, table).drop(key);
             return true;
         });
+        if (dropped.isPresent() && world.chance(50)) {
+            world.referee.follow();
+            world.truth.count("removed folder");
+            world.store.objects().delete(world.store.objects().list(table.location + "/", "", Integer.MAX_VALUE));
+        }
     }
 
     private void commit(Client client, Generation table) {

@@ -3,6 +3,7 @@ package dev.ledgerline.core.simulation;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.store.StoreStep;
@@ -78,7 +79,7 @@ final class Referee {
     private static String dataFileDeletedBy(StoreStep step) {
         return step.kind() == Kind.DELETE
                         && step.name().startsWith(TableFixture.NAME + "/")
-                        && !step.name().startsWith(Truth.FOLDER)
+                        && !step.name().startsWith(TableFixture.NAME + "/" + Placement.METADATA + "/")
                 ? step.name().substring(TableFixture.NAME.length() + 1)
                 : null;
     }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.simulation;
 
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RunRef;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -24,7 +26,6 @@ import java.util.function.Consumer;
  * comes from a plain model.
  */
 final class Truth {
-    static final String FOLDER = TableFixture.NAME + "/" + Storage.FOLDER + "/";
     static final Edit NO_ACTIONS = new Edit(Map.of(), Set.of());
 
     final Model model = new Model();
@@ -61,6 +62,11 @@ final class Truth {
      */
     long revealedVersion() {
         return revealedVersion;
+    }
+
+    /** The table's log, with a closing slash. Until it has one, a folder that holds nothing. */
+    String folder() {
+        return Objects.requireNonNullElse(log.folder(), "nowhere/");
     }
 
     Write newWrite() {
@@ -155,7 +161,10 @@ final class Truth {
 
     private Map<String, Long> sizes(List<RunRef> refs) {
         if (runs == null) {
-            runs = Storage.of(world.store.objects(), TableFixture.NAME, world.resources(new ManualClock(0)))
+            runs = Storage.in(
+                            Catalog.placementOf(world.store.objects(), TableFixture.NAME)
+                                    .logFolder(world.store.objects()),
+                            world.resources(new ManualClock(0)))
                     .runs();
         }
         Map<String, Long> sizes = new TreeMap<>();

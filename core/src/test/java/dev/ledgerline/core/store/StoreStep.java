@@ -27,7 +27,9 @@ public record StoreStep(Kind kind, String name) {
 
         /** Matches this step on any object whose name contains {@code text}. */
         public Predicate<StoreStep> of(String text) {
-            return step -> step.kind == this && step.name.contains(text);
+            // The catalog's folder ends like the log's.
+            String part = text.equals("log/") ? "/log/" : text;
+            return step -> step.kind == this && ("/" + step.name).contains(part);
         }
     }
 

@@ -109,8 +109,12 @@ final class Cluster implements AutoCloseable {
         return store.objects().list(logFolder() + folder, "", Integer.MAX_VALUE);
     }
 
+    String dataFile(String path) {
+        return TableFixture.placement(store.objects()).location() + "/" + path;
+    }
+
     boolean hasDataFile(String path) {
-        return store.objects().size(TableFixture.NAME + "/" + path) >= 0;
+        return store.objects().size(dataFile(path)) >= 0;
     }
 
     /** A new process reads the newest version from a copy of the store as a power cut would leave it. */
@@ -171,8 +175,7 @@ final class Cluster implements AutoCloseable {
 
         /** Writes the data files, and commits them. */
         long commit(Edit edit) {
-            edit.adds().keySet().forEach(path -> store.objects()
-                    .create(TableFixture.NAME + "/" + path, ByteBuffer.allocate(1)));
+            edit.adds().keySet().forEach(path -> store.objects().create(dataFile(path), ByteBuffer.allocate(1)));
             assertThat(send(edit, CommitOptions.NONE)).isEqualTo(model.apply(edit));
             return model.version();
         }

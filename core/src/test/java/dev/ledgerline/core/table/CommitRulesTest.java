@@ -144,14 +144,15 @@ class CommitRulesTest {
     @Test
     void actionsParsedForADroppedTableNeverEnterItsSuccessor() {
         fixture.commitRandom(12);
-        try (ChangeBuilder old = fixture.table().newChange()) {
+        Table first = fixture.table();
+        try (ChangeBuilder old = first.newChange()) {
             old.readJsonLines(new ByteArrayInputStream(Edit.add("a", 1).jsonLines(true)));
             fixture.table().drop();
             assertRefused(ErrorCode.NOT_FOUND, () -> fixture.table().describe(At.newest()));
             assertThat(fixture.ledger().tables()).isEmpty();
             fixture.ledger().create(TableFixture.NAME, TableFixture.DEFINITION.withCheckpointInterval(2));
 
-            assertRefused(ErrorCode.BUSY, () -> fixture.table().commit(old.finish(), CommitOptions.NONE));
+            assertRefused(ErrorCode.NOT_FOUND, () -> first.commit(old.finish(), CommitOptions.NONE));
         }
         for (int version = 1; version <= 3; version++) {
             assertThat(send(Edit.add("new", version), CommitOptions.NONE)).isEqualTo(version);

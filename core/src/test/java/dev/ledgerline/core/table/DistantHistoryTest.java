@@ -100,7 +100,7 @@ class DistantHistoryTest {
 
     @Test
     void aRememberedRootThatHasGoneIsPassedOver() {
-        List<String> roots = store.objects().list(TableFixture.NAME + "/_ledgerline/checkpoints/", "", 10);
+        List<String> roots = store.objects().list(TableFixture.logFolder(store.objects()) + "checkpoints/", "", 10);
         store.objects().delete(roots.subList(1, 3));
         writer.resources.resources().cache().clear();
 
@@ -112,7 +112,7 @@ class DistantHistoryTest {
         commit(70 * INTERVAL, 1);
         writer.ledger.clean();
 
-        assertThat(store.objects().list(TableFixture.NAME + "/_ledgerline/checkpoints/", "", 1000))
+        assertThat(store.objects().list(TableFixture.logFolder(store.objects()) + "checkpoints/", "", 1000))
                 .hasSize((int) model.version() / INTERVAL);
     }
 

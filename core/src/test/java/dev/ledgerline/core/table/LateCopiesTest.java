@@ -11,6 +11,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.sequence.Head;
@@ -109,9 +110,9 @@ class LateCopiesTest {
     }
 
     @Test
-    void aCreateThatIsResentAfterATakeoverDoesNotReviveADroppedTable() {
+    void aCreateWhoseRecordIsConfirmedLateDoesNotReviveADroppedTable() {
         sequencer.table().drop();
-        loseReplyAfter(() -> {
+        follower.pauseAt(Kind.CREATED.of(Catalog.nameOf(NAME, 2)), () -> {
             sequencer.send(Edit.add("a", 1), CommitOptions.NONE);
             sequencer.table().drop();
         });
@@ -229,7 +230,7 @@ class LateCopiesTest {
         assertThat(follower.table().merges().list()).extracting(MergeInfo::id).containsExactly(merge);
 
         sequencer.table().drop();
-        failAtOnce.run();
+        sequencer.store.failAt(Kind.CREATED.of(Catalog.nameOf(NAME, 2)));
         assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.ledger.create(NAME, Cluster.DEFINITION, "create"));
         sequencer.store.heal();
         String created = follower.table().id();

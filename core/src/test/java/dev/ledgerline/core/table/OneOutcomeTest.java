@@ -21,7 +21,6 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
-import dev.ledgerline.core.state.Identity;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
@@ -274,36 +273,6 @@ class OneOutcomeTest {
     }
 
     @Test
-    void aSequencersSlowClockMakesNoOldCreateOrDropLookYoung() {
-        try (Cluster slow = new Cluster(Cluster.DEFINITION)) {
-            long offsetMillis = slow.clock.nowMillis() - slow.clock.nanoTime() / 1_000_000;
-            slow.store.setClock(() -> offsetMillis + slow.clock.nanoTime() / 1_000_000);
-            Ledger ledger = slow.start().ledger;
-            slow.clock.setWrongBy(Duration.ofMinutes(-5));
-            ledger.create("often", Cluster.DEFINITION).drop("drop");
-            ledger.create("refused", Cluster.DEFINITION);
-            assertRefused(ErrorCode.CONFLICT, () -> ledger.create("refused", Cluster.DEFINITION, "create"));
-            Duration held = Duration.ofSeconds(10);
-            slow.clock.advance(held);
-            for (int i = 0; i <= Identity.KEPT_KEYS / 2; i++) {
-                ledger.create("often", Cluster.DEFINITION).drop();
-                for (String key : List.of("a" + i, "b" + i)) {
-                    assertRefused(ErrorCode.CONFLICT, () -> ledger.create("refused", Cluster.DEFINITION, key));
-                }
-            }
-            ledger.create("often", Cluster.DEFINITION);
-            ledger.table("refused").drop();
-            slow.clock.setWrongBy(Duration.ZERO);
-
-            assertRefused(
-                    ErrorCode.OUTCOME_UNKNOWN,
-                    () -> ledger.table("often").forRequestOfAge(held).drop("drop"));
-            assertRefused(
-                    ErrorCode.OUTCOME_UNKNOWN, () -> ledger.create("refused", Cluster.DEFINITION, "create", held));
-        }
-    }
-
-    @Test
     void aYoungWriteLandsThoughItsCoordinatorHasNotSeenKeysBeingForgotten() {
         follower.assertCurrent();
         outliveTheKeyOfAFileThatIsRemoved();
@@ -343,22 +312,6 @@ class OneOutcomeTest {
         assertThat(sequencer.version()).isEqualTo(4);
     }
 
-    @Test
-    void aCreateWhoseKeyIsPushedOutOnItsWayToTheSequencerIsRefused() {
-        Ledger ledger = sequencer.ledger;
-        ledger.create("often", Cluster.DEFINITION).drop();
-        holdUpNextCall(() -> {
-            ledger.create("often", Cluster.DEFINITION, "create").drop();
-            for (int i = 0; i < Identity.KEPT_KEYS / 2; i++) {
-                cluster.clock.advance(Duration.ofSeconds(1));
-                ledger.create("often", Cluster.DEFINITION).drop();
-            }
-        });
-
-        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> follower.ledger.create("often", Cluster.DEFINITION, "create"));
-        assertThat(ledger.tables()).doesNotContain("often");
-    }
-
     private void holdUpNextCall(Runnable meanwhile) {
         follower.link = delivery -> {
             follower.link = Cluster.Delivery::arrive;
@@ -368,79 +321,40 @@ class OneOutcomeTest {
     }
 
     @Test
-    void aCreateOrDropWhoseKeyMayHaveBeenPushedOutIsRefused() {
+    void theKeysOfCreatesAndDropsOutlastAnyNumberOfLaterOnes() {
         Ledger ledger = sequencer.ledger;
-        ledger.create("often", Cluster.DEFINITION, "create").drop("drop");
-        for (int i = 0; i < Identity.KEPT_KEYS / 2; i++) {
-            cluster.clock.advance(Duration.ofSeconds(1));
+        Table first = ledger.create("often", Cluster.DEFINITION, "create");
+        first.drop("drop");
+        for (int i = 0; i < 300; i++) {
+            cluster.clock.advance(Duration.ofDays(1));
             ledger.create("often", Cluster.DEFINITION).drop();
         }
-        Duration held = Duration.ofSeconds(Identity.KEPT_KEYS / 2);
-        Duration failover = Duration.ofSeconds(30);
 
-        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> ledger.create("often", Cluster.DEFINITION, "create", held));
-        ledger.create("often", Cluster.DEFINITION, "another", failover);
-        assertRefused(
-                ErrorCode.OUTCOME_UNKNOWN,
-                () -> ledger.table("often").forRequestOfAge(held).drop("drop"));
-        assertThat(ledger.tables()).contains("often");
-        ledger.table("often").forRequestOfAge(failover).drop("another");
+        assertThat(follower.ledger.create("often", Cluster.DEFINITION, "create").id())
+                .isEqualTo(first.id());
         assertThat(ledger.tables()).doesNotContain("often");
+        ledger.create("often", Cluster.DEFINITION, "another");
+        follower.ledger.table("often").drop("drop");
+        assertThat(ledger.tables()).contains("often");
     }
 
     @Test
-    void aCreateWhoseRefusalIsPushedOutOnItsWayToTheSequencerTakesNoEffect() {
-        follower.assertCurrent();
-        holdUpNextCall(() -> {
-            assertRefused(
-                    ErrorCode.CONFLICT, () -> sequencer.ledger.create(TableFixture.NAME, Cluster.DEFINITION, "key"));
-            pushRefusalsOut();
-            sequencer.table().drop();
-        });
+    void aDropOfAVersionThatWasYetToComeStaysRefusedOnceItHasCome() {
+        assertRefused(ErrorCode.CONFLICT, () -> sequencer.table().drop("key", 3L));
+        sequencer.append(1);
 
-        assertRefused(
-                ErrorCode.OUTCOME_UNKNOWN, () -> follower.ledger.create(TableFixture.NAME, Cluster.DEFINITION, "key"));
-
-        assertThat(sequencer.ledger.tables()).isEmpty();
-        follower.ledger.create(TableFixture.NAME, Cluster.DEFINITION, "another");
-    }
-
-    @Test
-    void norDoesSuchADropOfAVersionThatWasYetToCome() {
-        follower.assertCurrent();
-        holdUpNextCall(() -> {
-            assertRefused(ErrorCode.CONFLICT, () -> sequencer.table().drop("key", 3L));
-            pushRefusalsOut();
-            sequencer.append(1);
-        });
-
-        assertRefused(
-                ErrorCode.OUTCOME_UNKNOWN,
-                () -> follower.table().forRequestOfAge(Duration.ZERO).drop("key", 3L));
-
+        assertRefused(ErrorCode.CONFLICT, () -> follower.table().drop("key", 3L));
         assertThat(sequencer.ledger.tables()).contains(TableFixture.NAME);
     }
 
     @Test
-    void aYoungDropOfAVersionLandsThoughARefusalOvertakesIt() {
-        pushRefusalsOut();
-        cluster.clock.advance(Duration.ofSeconds(3));
+    void aDropWithoutAKeyKnowsItsOwnSealThoughTheReplyIsLost() {
         follower.assertCurrent();
-        holdUpNextCall(() -> assertRefused(
-                ErrorCode.CONFLICT, () -> sequencer.ledger.create(TableFixture.NAME, Cluster.DEFINITION, "more")));
+        loseNextReply(() -> sequencer.ledger.create(TableFixture.NAME, Cluster.DEFINITION));
 
-        follower.table().forRequestOfAge(Duration.ZERO).drop("key", 2L);
+        follower.table().drop();
 
-        assertThat(sequencer.ledger.tables()).isEmpty();
-    }
-
-    private void pushRefusalsOut() {
-        cluster.clock.advance(Duration.ofSeconds(3));
-        for (int i = 0; i < Identity.KEPT_KEYS; i++) {
-            String key = "other " + i;
-            assertRefused(
-                    ErrorCode.CONFLICT, () -> sequencer.ledger.create(TableFixture.NAME, Cluster.DEFINITION, key));
-        }
+        assertThat(follower.version()).isZero();
     }
 
     /** As from a plain HTTP client that does not say when it sent the write. */

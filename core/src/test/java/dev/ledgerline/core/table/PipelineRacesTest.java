@@ -2,15 +2,11 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.cluster.Request;
-import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.run.EntryCursor;
@@ -211,26 +207,6 @@ class PipelineRacesTest {
 
         assertThat(successor.table().log().current().firstSlot()).isGreaterThan(1);
         assertHistoryFrom(5);
-    }
-
-    @Test
-    void aTableCreatedBehindALostDropHidesNoVersion() {
-        sequencer.append(2);
-        Cluster.Node successor = cluster.start();
-        Router router = sequencer.table().router();
-        String id = sequencer.table().id();
-        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(nextSlot())), () -> {
-            assertThatThrownBy(() -> router.ask(new Request.Create("create", "next", Cluster.DEFINITION)))
-                    .isInstanceOf(LedgerlineException.class);
-            successor.append(1);
-            sequencer.ledger.resign();
-        });
-        assertRefused(ErrorCode.BUSY, () -> router.ask(new Request.Drop("drop", id)));
-
-        for (int i = 0; i < 12; i++) {
-            successor.append(1);
-            assertHistoryFrom(1);
-        }
     }
 
     @Test

@@ -143,7 +143,7 @@ class ReadBackTest {
             try (Ledger ledger = Ledger.embedded(store, resources.resources())) {
                 before = ledger.create("t", WIDE).log().current();
             }
-            Path slot = folder.resolve("t/_ledgerline/" + Log.nameOf(before.slot() + 1));
+            Path slot = folder.resolve(TableFixture.logFolder(store) + Log.nameOf(before.slot() + 1));
             Files.write(slot, oversizedSlot(before, commits));
             assertThat(Files.size(slot)).isGreaterThan(Store.LARGEST_WHOLE_READ_BYTES);
 

@@ -4,8 +4,6 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.core.state.Identity;
-import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,18 +26,18 @@ class RefusedNamesTest {
 
     @Test
     void aRefusedCreateStaysRefusedAfterTheDropAndItsCleanup() {
-        assertRefused(ErrorCode.CONFLICT, () -> create(follower, "refused", Duration.ZERO));
+        assertRefused(ErrorCode.CONFLICT, () -> create(follower, "refused"));
         sequencer.append(7);
         sequencer.table().drop();
-        assertRefused(ErrorCode.CONFLICT, () -> create(follower, "refused", Duration.ZERO));
+        assertRefused(ErrorCode.CONFLICT, () -> create(follower, "refused"));
 
         for (int round = 0; round < 3; round++) {
             cluster.clock.advance(Cluster.RETENTION.plusHours(2));
             sequencer.ledger.clean();
         }
         Cluster.Node restarted = cluster.start("restarted");
-        assertRefused(ErrorCode.CONFLICT, () -> create(restarted, "refused", Duration.ZERO));
-        create(restarted, "another", Duration.ZERO);
+        assertRefused(ErrorCode.CONFLICT, () -> create(restarted, "refused"));
+        create(restarted, "another");
         assertThat(restarted.version()).isZero();
     }
 
@@ -47,7 +45,7 @@ class RefusedNamesTest {
     void aRefusedDropSparesTheNextTableButItsKeyIsFreeForAnotherVersion() {
         assertRefused(ErrorCode.CONFLICT, () -> follower.table().drop("refused", 0L));
         sequencer.table().drop();
-        create(sequencer, "next", Duration.ZERO);
+        create(sequencer, "next");
 
         assertRefused(ErrorCode.CONFLICT, () -> follower.table().drop("refused", 0L));
         assertThat(follower.version()).isZero();
@@ -56,23 +54,22 @@ class RefusedNamesTest {
     }
 
     @Test
-    void manyRefusalsDisplaceNoKeyAndACopyOlderThanThoseKeptIsKeptOut() {
+    void manyRefusalsDisplaceNeitherAKeyNorEachOther() {
         sequencer.table().drop();
-        String id = create(sequencer, "created", Duration.ZERO).id();
-        Duration age = Duration.ofMinutes(1);
-        for (int i = 0; i <= Identity.KEPT_KEYS + 1; i++) {
+        String id = create(sequencer, "created").id();
+        for (int i = 0; i < 300; i++) {
             String key = "refused-" + i;
-            assertRefused(ErrorCode.CONFLICT, () -> create(follower, key, age));
+            assertRefused(ErrorCode.CONFLICT, () -> create(follower, key));
         }
-        assertThat(create(follower, "created", age).id()).isEqualTo(id);
+        assertThat(create(follower, "created").id()).isEqualTo(id);
         sequencer.table().drop();
 
-        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> create(follower, "refused-0", age));
-        create(follower, "fresh", Duration.ZERO);
+        assertRefused(ErrorCode.CONFLICT, () -> create(follower, "refused-0"));
+        create(follower, "fresh");
         assertThat(follower.version()).isZero();
     }
 
-    private static Table create(Cluster.Node node, String key, Duration age) {
-        return node.ledger.create(TableFixture.NAME, Cluster.DEFINITION, key, age);
+    private static Table create(Cluster.Node node, String key) {
+        return node.ledger.create(TableFixture.NAME, Cluster.DEFINITION, key);
     }
 }

@@ -117,17 +117,17 @@ class RetentionTest {
     }
 
     @Test
-    void aDroppedTableLeavesAlmostNothingBehind() {
+    void aDroppedTablesFolderIsLeftAsItIs() {
         try (TableFixture fixture = new TableFixture(4, SHORT)) {
             live(fixture, 5);
             fixture.table().drop();
+            List<String> atDrop = fixture.objects("");
             for (int i = 0; i < 4; i++) {
                 fixture.clock.advance(Duration.ofMinutes(10));
                 fixture.ledger().tidy();
             }
 
-            assertThat(fixture.objects("runs/")).isEmpty();
-            assertThat(fixture.objects("").size()).isLessThan(10);
+            assertThat(fixture.objects("")).isEqualTo(atDrop);
             fixture.restart();
             assertThat(fixture.ledger()
                             .create(TableFixture.NAME, SHORT)

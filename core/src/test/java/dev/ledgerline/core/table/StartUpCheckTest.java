@@ -29,7 +29,7 @@ class StartUpCheckTest {
             fixture.table().checkpoint(true);
             List<String> objects =
                     fixture.table().log().current().files().refs().get(0).objectNames();
-            String lastPart = "t/_ledgerline/" + objects.get(objects.size() - 1);
+            String lastPart = TableFixture.logFolder(fixture.store) + objects.get(objects.size() - 1);
             fixture.store.flipBit(lastPart, (int) fixture.store.size(lastPart) / 2);
             fixture.restart();
 

@@ -60,7 +60,7 @@ class StoreFaultsTest {
     @Test
     void aTableThatFailsKeepsNoOtherFromBeingFound() {
         cluster.start().ledger.create("a-sick-one", Cluster.DEFINITION);
-        node.store.failAlways(step -> step.name().startsWith("a-sick-one/"));
+        node.store.failAlways(step -> step.name().contains("a-sick-one/"));
 
         ledger.discover();
 

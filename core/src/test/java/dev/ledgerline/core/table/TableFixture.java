@@ -7,9 +7,12 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.disk.TestResources;
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.run.Duplicates;
@@ -25,6 +28,7 @@ import dev.ledgerline.core.store.Store;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -62,7 +66,17 @@ public final class TableFixture implements AutoCloseable {
 
     /** Where the log of the last table of {@link #NAME} lies in {@code store}, with a closing slash. */
     public static String logFolder(Store store) {
-        return Placement.inPlace(NAME).logPath() + "/";
+        return placement(store).logPath() + "/";
+    }
+
+    /** Where that table lies, also once it has been dropped. */
+    public static Placement placement(Store store) {
+        return store.list(Catalog.FOLDER + NAME + "/9", "", Integer.MAX_VALUE).stream()
+                .map(name ->
+                        Envelope.CATALOG.read(store, name, CatalogRecord.class).placement())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(Placement.inPlace(NAME));
     }
 
     /** Tries to depose the sequencer, however well that is doing. */

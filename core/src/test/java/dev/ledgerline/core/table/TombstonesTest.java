@@ -101,7 +101,8 @@ class TombstonesTest {
 
     private void damage(boolean isLost, String... suffixes) {
         for (String suffix : suffixes) {
-            String name = "t/_ledgerline/" + tombstones().get(0).objectNames().get(0) + suffix;
+            String name =
+                    cluster.logFolder() + tombstones().get(0).objectNames().get(0) + suffix;
             if (isLost) {
                 cluster.store.objects().delete(List.of(name));
             } else {
@@ -126,7 +127,7 @@ class TombstonesTest {
     void verifyNamesADamagedSecondCopyAndItsRemedyWorks() {
         addRemoveAndVacuum("dead-", 3);
         String copy = tombstones().get(0).objectNames().get(0) + "-copy";
-        String stored = "t/_ledgerline/" + copy;
+        String stored = cluster.logFolder() + copy;
         int size = (int) cluster.store.size(stored);
         cluster.store.delete(List.of(stored));
         cluster.store.create(stored, ByteBuffer.allocate(size));
@@ -143,7 +144,7 @@ class TombstonesTest {
     @CsvSource({"true,''", "false,''", "true,-copy", "false,-copy"})
     void vacuumRenewsEitherCopyThatIsLostOrCutShort(boolean isLost, String suffix) {
         addRemoveAndVacuum("dead-", 3);
-        String name = "t/_ledgerline/" + tombstones().get(0).objectNames().get(0) + suffix;
+        String name = cluster.logFolder() + tombstones().get(0).objectNames().get(0) + suffix;
         byte[] sound = cluster.store.read(name);
         damage(isLost, suffix);
 

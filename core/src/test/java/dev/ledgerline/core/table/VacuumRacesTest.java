@@ -2,7 +2,6 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
@@ -13,7 +12,6 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.FaultyStore;
-import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -108,7 +106,7 @@ class VacuumRacesTest {
         cluster.clock.advance(WriteNotes.PATIENCE.plusMinutes(1));
         deletedBy(vacuum);
         RunRef claim = vacuum.table().log().current().layout().claims().get(0).ref();
-        String name = "t/_ledgerline/" + claim.objectNames().get(0);
+        String name = cluster.logFolder() + claim.objectNames().get(0);
         if (isLost) {
             cluster.store.objects().delete(List.of(name));
         } else {
@@ -213,20 +211,6 @@ class VacuumRacesTest {
 
         assertRefused(ErrorCode.CONFLICT, () -> writer.send(Edit.add("many-18500", 2), CommitOptions.NONE));
         writer.commit(new Edit(Map.of("many-10500", 2L, "many-19499", 2L), Set.of()));
-    }
-
-    @Test
-    void aClaimOutlivesItsTable() {
-        vacuum.pauseAt(Kind.DELETE.of("file-1"), () -> {
-            writer.table().drop();
-            writer.ledger.create(TableFixture.NAME, Cluster.DEFINITION);
-            assertRefused(ErrorCode.CONFLICT, () -> writer.send(REVIVE, CommitOptions.NONE));
-            vacuum.store.crash();
-        });
-
-        assertThatThrownBy(() -> deletedBy(vacuum)).isInstanceOf(SimulatedCrash.class);
-
-        assertThat(deletedBy(writer)).containsExactly("file-1", "file-2");
     }
 
     @Test

@@ -171,7 +171,8 @@ class VerifyTest {
                 cluster.store.objects().flipBit(name, middle);
                 assertThat(node.table().verify().problems())
                         .as(name)
-                        .anyMatch(problem -> problem.contains(name.substring("t/_ledgerline/".length())));
+                        .anyMatch(problem -> problem.contains(
+                                name.substring(cluster.logFolder().length())));
                 cluster.store.objects().flipBit(name, middle);
             }
         }
@@ -187,7 +188,7 @@ class VerifyTest {
             table.checkpoint(true);
             assertThat(table.verify().problems()).isEmpty();
 
-            for (String run : store.list("t/_ledgerline/runs/", "", 100)) {
+            for (String run : store.list(TableFixture.logFolder(store) + "runs/", "", 100)) {
                 Files.delete(folder.resolve(run));
             }
 
@@ -207,7 +208,7 @@ class VerifyTest {
                     .current()
                     .layout()
                     .named()
-                    .map(id -> "t/_ledgerline/" + id.objectName(""))
+                    .map(id -> TableFixture.logFolder(fixture.store) + id.objectName(""))
                     .collect(Collectors.toSet());
             fixture.store.delete(fixture.objects("runs/").stream()
                     .filter(name -> newest.stream().noneMatch(name::startsWith))

@@ -46,11 +46,12 @@ class WorkerCompactionTest {
             RunId id = RunId.parse(lease.orElseThrow().id());
             TableFixture.commit(table, Model.Edit.remove("f7"), true, CommitOptions.NONE);
             table.merges().renewLease(id.toString(), 0);
-            new CompactionTask(Storage.of(store, "t", resources.resources()), id).carryOut();
+            new CompactionTask(Storage.in(TableFixture.placement(store).logFolder(store), resources.resources()), id)
+                    .carryOut();
 
             assertThat(checkpoint.get()).isEqualTo(2);
-            Change result =
-                    Envelope.TASK_RESULT.read(store, "t/_ledgerline/" + id.objectName("result-0"), Change.class);
+            Change result = Envelope.TASK_RESULT.read(
+                    store, TableFixture.logFolder(store) + id.objectName("result-0"), Change.class);
             assertThat(table.read(At.newest()).files())
                     .singleElement()
                     .extracting(run -> run.run().ref())

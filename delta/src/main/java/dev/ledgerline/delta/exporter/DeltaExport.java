@@ -11,6 +11,7 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.delta.log.LiveFiles;
 import dev.ledgerline.delta.log.LogListing;
@@ -79,9 +80,9 @@ public final class DeltaExport {
     public static Result run(
             Store store, String name, At at, Store target, Resources resources, LongConsumer progress) {
         try (Ledger ledger = Ledger.embedded(store, resources)) {
-            String folder = store.under(name).location();
-            return ledger.table(name)
-                    .reading(at, view -> new DeltaExport(view, folder, target, resources, progress).write());
+            Table table = ledger.table(name);
+            String folder = table.describe(At.newest()).location();
+            return table.reading(at, view -> new DeltaExport(view, folder, target, resources, progress).write());
         }
     }
 

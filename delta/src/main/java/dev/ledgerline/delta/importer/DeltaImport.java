@@ -10,6 +10,8 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionSchema;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.run.MaskedRun;
@@ -91,23 +93,25 @@ public final class DeltaImport {
         DeltaImport delta = new DeltaImport(source, writerZone, resources, progress);
         try (Ledger ledger = Ledger.embedded(store, resources)) {
             return ledger.tables().contains(name)
-                    ? delta.update(ledger.table(name), store.under(name))
-                    : delta.fill(ledger.create(name, delta.definition), store.under(name));
+                    ? delta.update(ledger.table(name))
+                    : delta.fill(ledger.create(name, delta.definition));
         }
     }
 
     /** Writes nothing, so it can come before the store is checked. */
     public static void requireApart(Store source, Store store, String name) {
-        String folder = store.under(name).location() + "/";
+        Placement placement = Catalog.findPlacement(store, name);
+        String folder =
+                store.under(placement == null ? name : placement.location()).location() + "/";
         if (folder.startsWith(source.location() + "/") || (source.location() + "/").startsWith(folder)) {
             throw LedgerlineException.badRequest("The table's folder " + folder + " overlaps the Delta table's, which"
                     + " must stay unchanged. Choose another store or table name.");
         }
     }
 
-    private Result fill(Table created, Store folder) {
+    private Result fill(Table created) {
         try {
-            return update(created, folder);
+            return update(created);
         } catch (LedgerlineException failure) {
             // An empty table left behind would pass for the imported one.
             try {
@@ -119,7 +123,8 @@ public final class DeltaImport {
         }
     }
 
-    private Result update(Table table, Store folder) {
+    private Result update(Table table) {
+        Store folder = table.folder();
         TableInfo before = table.describe(At.newest());
         long imported = importedVersion(table, before);
         definition = inOrderOf(before.schema());

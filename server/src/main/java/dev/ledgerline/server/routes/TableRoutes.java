@@ -10,7 +10,6 @@ import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -41,8 +40,7 @@ record TableRoutes(Tables tables, Admission lanes) {
     private void create(Exchange exchange) {
         exchange.runWithJson(lanes.commits(), TableDefinition.class, definition -> {
             String key = CommitRoutes.keyOf(exchange);
-            Duration age = key == null ? Duration.ZERO : Tables.ageOf(exchange);
-            Tables.identified(exchange, tables.ledger().create(exchange.table(), definition, key, age));
+            Tables.identified(exchange, tables.ledger().create(exchange.table(), definition, key));
             Tables.sendVersion(exchange, 201, 0);
         });
     }

@@ -12,7 +12,6 @@ import dev.ledgerline.client.PlanFormat;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.run.Runs;
-import dev.ledgerline.core.snapshot.Storage;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -86,7 +85,7 @@ public final class LoadGenerator {
     }
 
     private static Runs runs(Session session, Resources resources) {
-        return new Runs(Stores.open(session.location()).under(Storage.FOLDER), resources);
+        return new Runs(Stores.open(session.logLocation()), resources);
     }
 
     private static void requireMergesFit(Session session) {

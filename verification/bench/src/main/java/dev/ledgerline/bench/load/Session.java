@@ -53,6 +53,7 @@ public final class Session implements AutoCloseable {
     private final String coordinators;
     private final Duration retryFor;
     private final String location;
+    private final String logLocation;
     private final LedgerlineClient client;
     private final TableClient table;
     private final History.Header header;
@@ -89,6 +90,7 @@ public final class Session implements AutoCloseable {
             this.model = new Shipments(spec);
             this.workload = new Workload(model, header);
             this.location = info.location();
+            this.logLocation = info.logLocation();
             newestCommit.set(workload.firstCommit() - 1);
             this.retention = info.definition().retention();
             newestVersion.set(info.version());
@@ -114,6 +116,10 @@ public final class Session implements AutoCloseable {
     }
 
     /** The table's folder in the store. */
+    String logLocation() {
+        return logLocation;
+    }
+
     String location() {
         return location;
     }

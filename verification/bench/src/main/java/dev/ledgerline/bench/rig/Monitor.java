@@ -38,7 +38,7 @@ public final class Monitor implements AutoCloseable {
     public Monitor(Cluster cluster, Workspace workspace, Session session) {
         this.cluster = cluster;
         this.session = session;
-        this.census = new StoreCensus(Stores.open(workspace.storeForWatching()).under(workspace.table()));
+        this.census = new StoreCensus(Stores.open(workspace.storeForWatching()).under(workspace.location()));
         threads.run(
                 () -> every(TICK, () -> peakLocalDiskBytes = Math.max(peakLocalDiskBytes, cluster.localDiskBytes())));
         threads.run(() -> every(TICK.multipliedBy(TICKS_PER_SAMPLE), this::sample));

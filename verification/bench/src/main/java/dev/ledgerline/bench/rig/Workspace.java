@@ -6,8 +6,10 @@ import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.relay.Profile;
 import dev.ledgerline.bench.synth.Synthesizer;
 import dev.ledgerline.command.Launcher;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.snapshot.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -121,13 +123,13 @@ public final class Workspace implements AutoCloseable {
 
     /** With a hard-linked copy of a table, so that the original stays as it is. */
     public static Workspace copyOf(Path parent, Path store, String table) {
-        if (table.contains("/") || !Files.isDirectory(store.resolve(table).resolve(Storage.FOLDER))) {
+        if (!Files.isDirectory(store) || Catalog.findPlacement(Stores.open(store.toString()), table) == null) {
             throw LedgerlineException.badRequest(
                     "There is no table '" + table + "' in " + store + ". Write one with `synth`.");
         }
         Workspace copy = empty(parent, table);
         try {
-            Directories.link(store.resolve(table), copy.tableFolder());
+            link(table, store, Path.of(copy.storeForWatching()));
             return copy;
         } catch (UncheckedIOException e) {
             copy.close();
@@ -165,12 +167,31 @@ public final class Workspace implements AutoCloseable {
         if (store.contains("://")) {
             throw LedgerlineException.badRequest("--cold needs a store on this machine.");
         }
-        return Path.of(store, table);
+        return Path.of(store, location());
+    }
+
+    /** The table's folder in the store, or the one that it will get. */
+    String location() {
+        return locationOf(table, storeForWatching());
+    }
+
+    private static String locationOf(String table, String store) {
+        Placement placement = Catalog.findPlacement(Stores.open(store), table);
+        return placement == null ? table : placement.location();
+    }
+
+    /** A table is its folder and its part of the catalog, which one of format 2 may still lack. */
+    private static void link(String table, Path from, Path to) {
+        for (String folder : List.of(locationOf(table, from.toString()), Catalog.FOLDER + table)) {
+            if (Files.isDirectory(from.resolve(folder))) {
+                Directories.link(from.resolve(folder), to.resolve(folder));
+            }
+        }
     }
 
     /** Links the table, as it is now, into a store that outlives this workspace. */
     public void keepIn(Path otherStore) {
-        Directories.link(tableFolder(), otherStore.resolve(table));
+        link(table, Path.of(storeForWatching()), otherStore);
     }
 
     public Path newFolder(String prefix) {

@@ -3,7 +3,8 @@ package dev.ledgerline.bench.synth;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.bench.Threads;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,8 +30,9 @@ public final class Inventory {
     private final Store metadata;
 
     public Inventory(Store root, String tableName) {
-        this.table = root.under(tableName);
-        this.metadata = table.under(Storage.FOLDER);
+        Placement placement = Catalog.placementOf(root, tableName);
+        this.table = placement.folder(root);
+        this.metadata = placement.logFolder(root);
     }
 
     void take() {
@@ -38,7 +40,6 @@ public final class Inventory {
         Map<String, byte[]> roots = names.stream()
                 .filter(name -> name.startsWith(ROOTS))
                 .collect(Collectors.toMap(name -> name, name -> Objects.requireNonNull(metadata.read(name))));
-        table.delete(List.of(NAME)); // That of a dropped table.
         table.create(NAME, ByteBuffer.wrap(Json.toBytes(new Contents(Set.copyOf(names), roots))));
     }
 

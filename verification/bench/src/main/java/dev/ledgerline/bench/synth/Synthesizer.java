@@ -10,12 +10,12 @@ import dev.ledgerline.bench.model.Windows;
 import dev.ledgerline.bench.model.Windows.Window;
 import dev.ledgerline.command.Progress;
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.snapshot.Rows;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.TableSeeder;
@@ -72,7 +72,7 @@ public final class Synthesizer {
         TableSeeder seeder = TableSeeder.create(
                 root, resources, name, table.spec().definition().withRetention(retention), createdAt);
         // Without a cache, which would fill the local disk with what is not read again.
-        Runs runs = new Runs(Stores.open(root.location()).under(name).under(Storage.FOLDER), resources);
+        Runs runs = new Runs(Catalog.placementOf(root, name).logFolder(Stores.open(root.location())), resources);
         long bornSlot = seeder.bornSlot();
         try (Threads threads = new Threads("synth", threadCount(root))) {
             List<Future<WindowRuns>> written = windows.all().stream()

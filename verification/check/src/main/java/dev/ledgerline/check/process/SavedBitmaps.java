@@ -10,16 +10,22 @@ import java.util.Set;
 
 /** Notes each bitmap of dead rows that appears in a table's store. Used by one thread. */
 public final class SavedBitmaps {
-    private final File runs;
+    private final File logs;
     private final Recorder recorder;
     private final Set<String> seen = new HashSet<>();
 
     public SavedBitmaps(Path tableFolder, Recorder recorder) {
-        this.runs = tableFolder.resolve("_ledgerline/runs").toFile();
+        this.logs = tableFolder.resolve("_ledgerline").toFile();
         this.recorder = recorder;
     }
 
     public void sample() {
+        for (File log : Objects.requireNonNullElse(logs.listFiles(), new File[0])) {
+            sample(new File(log, "runs"));
+        }
+    }
+
+    private void sample(File runs) {
         for (File folder : Objects.requireNonNullElse(runs.listFiles(), new File[0])) {
             for (String name : Objects.requireNonNullElse(folder.list(), new String[0])) {
                 if (name.endsWith(".dead") && seen.add(name)) {

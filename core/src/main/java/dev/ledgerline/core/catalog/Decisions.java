@@ -1,0 +1,51 @@
+package dev.ledgerline.core.catalog;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives all copies of a keyed create or drop one outcome. The first copy to get here stores the number of the only
+ * record as which the request may take effect, or its refusal. So the outcome is whatever has that number. Thread-safe.
+ */
+public final class Decisions {
+    private final Store store;
+
+    /**
+     * @param number of a record of the name; null if the request is refused, or took effect in format 2
+     * @param tableId the table that it created or dropped in format 2, which had no records
+     */
+    public record Decision(
+            @Tag("n") @Nullable Long number,
+            @Tag("i") @Nullable String tableId) {
+        public static final Decision REFUSED = new Decision(null, null);
+
+        public static Decision as(long number) {
+            return new Decision(number, null);
+        }
+    }
+
+    public Decisions(Store root, String name) {
+        this.store = root.under(Catalog.FOLDER + name + "/keys");
+    }
+
+    /** Null if no copy has been decided yet. */
+    public @Nullable Decision find(String hash) {
+        Decision found = Envelope.CATALOG.read(store, hash, Decision.class);
+        if (found != null) {
+            store.makeDurable(hash);
+        }
+        return found;
+    }
+
+    /** Returns the decision that holds for good: {@code proposed}, unless another copy came first. */
+    public Decision decide(String hash, Decision proposed) {
+        Decision first = Envelope.CATALOG.create(store, hash, proposed) ? proposed : find(hash);
+        if (first == null) {
+            throw LedgerlineException.busy("The catalog is being removed. Nothing was written. Try again.");
+        }
+        return first;
+    }
+}

@@ -1,0 +1,336 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.Decisions;
+import dev.ledgerline.core.catalog.FolderLogs;
+import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.catalog.TableEndedException;
+import dev.ledgerline.core.cluster.Request;
+import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.replay.Listing;
+import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sequence.TablePin;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates, drops and replaces tables. Each prepares what the name will stand for, seals the log that it stands for now,
+ * and publishes the next record. Thread-safe.
+ */
+final class NameChanges {
+    private static final Logger LOG = LoggerFactory.getLogger(NameChanges.class);
+    /** Each attempt but the last has seen another change of the name take effect. */
+    private static final int ATTEMPTS = 16;
+    /** For the drop of a log of format 1 or 2 that could never be read. */
+    private static final String UNKNOWN_ID = "unknown";
+
+    private final Store root;
+    private final Resources resources;
+    private final Catalog catalog;
+    private final OpenTables tables;
+    private final TableFinder finder;
+
+    /**
+     * What a name stood for a moment ago.
+     *
+     * @param record null if the name has never been used
+     * @param table null if the record names no log
+     * @param state null if there is no log, or it is damaged
+     */
+    private record Holder(
+            @Nullable CatalogRecord record,
+            @Nullable OpenTable table,
+            @Nullable TableState state,
+            @Nullable LedgerlineException damage) {
+        /** A log of format 1 or 2 may end with a drop. */
+        boolean isTaken() {
+            return damage != null || (state != null && state.exists());
+        }
+
+        long nextNumber() {
+            return record == null ? 0 : record.number() + 1;
+        }
+
+        long version() {
+            return state == null ? 0 : state.version();
+        }
+
+        @Nullable
+        String liveId() {
+            return state != null && state.exists() ? state.id() : null;
+        }
+    }
+
+    NameChanges(Store root, Resources resources, Catalog catalog, OpenTables tables, TableFinder finder) {
+        this.root = root;
+        this.resources = resources;
+        this.catalog = catalog;
+        this.tables = tables;
+        this.finder = finder;
+    }
+
+    /** @param request what tells it from others that are given the same key */
+    NameKey keyOf(String name, String request, @Nullable String given) {
+        String hash = KeySearch.hashOrMint(request, given, resources.platform());
+        return new NameKey(name, hash, given != null, catalog, new Decisions(root, name));
+    }
+
+    /** Returns the id of the table that {@code key} has created, now or before. */
+    String create(NameKey key, String id, TableDefinition definition) {
+        return attempt(key.name(), holder -> {
+            String earlier = key.outcome(holder.state);
+            if (earlier != null) {
+                return earlier;
+            }
+            Placement placement = holder.isTaken() ? null : place(key.name(), holder.record);
+            Supplier<LedgerlineException> conflict = () -> holder.isTaken() ? exists(holder) : key.refusedBefore(0);
+            if (!key.admit("", holder.state, !holder.isTaken(), holder.nextNumber(), conflict) || placement == null) {
+                return null;
+            }
+            OpenTable prepared = tables.prepare(Binding.unpublished(key.name(), placement));
+            prepared.router().send(new Request.Create(key.hash(), id, definition));
+            CatalogRecord next = CatalogRecord.binding(key.name(), holder.record, placement, id, key.hash());
+            key.carryOver(holder.state);
+            CatalogRecord winner = publish(holder, next, null, Long.MAX_VALUE);
+            if (winner.equals(next)) {
+                prepared.log().binding().publishedAs(catalog, next);
+                tables.adopt(prepared);
+            } else {
+                discard(placement);
+            }
+            return winner.key().equals(key.hash()) ? winner.tableId() : null;
+        });
+    }
+
+    /**
+     * Returns the id of the table that {@code key} has dropped, now or before.
+     *
+     * @param version if given, it conflicts unless that is the table's newest
+     */
+    String drop(NameKey key, TablePin pin, @Nullable Long version) {
+        return attempt(key.name(), holder -> {
+            String earlier = key.outcome(holder.state);
+            if (earlier != null) {
+                return earlier;
+            } else if (holder.record == null || !holder.isTaken()) {
+                throw finder.notFound(key.name(), holder.record);
+            } else if (version != null && holder.damage != null) {
+                throw holder.damage;
+            }
+            String id = Objects.requireNonNullElse(
+                    holder.damage == null ? holder.liveId() : holder.record.tableId(), UNKNOWN_ID);
+            pin.check(id);
+            if (!admitDrop(key, holder, version)) {
+                return null;
+            }
+            pin.require(id);
+            key.carryOver(holder.state);
+            CatalogRecord winner = publish(holder, holder.record.dropping(id, key.hash()), version, Long.MAX_VALUE);
+            return winner.key().equals(key.hash()) ? id : null;
+        });
+    }
+
+    private static boolean admitDrop(NameKey key, Holder holder, @Nullable Long version) {
+        if (version == null) {
+            return key.reserve(holder.nextNumber());
+        }
+        boolean isMet = version == holder.version();
+        return key.admit(
+                ":" + version,
+                holder.state,
+                isMet,
+                holder.nextNumber(),
+                () -> isMet
+                        ? key.refusedBefore(version)
+                        : LedgerlineException.conflict(
+                                "The table %s is at version %d, not %d, and was not dropped."
+                                        .formatted(key.name(), holder.version(), version),
+                                holder.version()));
+    }
+
+    /** See {@link Ledger#bind}. */
+    void bind(NameKey key, @Nullable CatalogRecord expected, Placement placement, String id, long highestOldVersion) {
+        CatalogRecord next = CatalogRecord.binding(key.name(), expected, placement, id, key.hash());
+        Holder holder = attempt(key.name(), found -> found);
+        CatalogRecord winner;
+        if (holder.nextNumber() == next.number()) {
+            new FolderLogs(placement.folder(root)).shutOutOldFormats();
+            key.carryOver(holder.state);
+            winner = publish(holder, next, null, highestOldVersion);
+        } else {
+            winner = catalog.read(key.name(), next.number());
+        }
+        if (winner == null || !winner.key().equals(key.hash())) {
+            throw LedgerlineException.conflict(
+                    "The table " + key.name() + " was created, dropped or replaced meanwhile, and is left as it is.",
+                    holder.version());
+        }
+    }
+
+    /** See {@link Ledger#highestVersion}. */
+    long highestVersion(String name) {
+        Holder holder = attempt(name, found -> found);
+        if (holder.damage == null || holder.table == null) {
+            return holder.isTaken() ? holder.version() : -1;
+        }
+        TableLog table = holder.table.log();
+        long highest = table.head().peek().version();
+        highest = Math.max(
+                highest,
+                table.roots().newestFirst().findFirst().map(RootName::version).orElse(0L));
+        long last = table.log().lastStored(0);
+        // A fence may not know the version that it follows, and a damaged slot does not tell.
+        for (long number = last; number >= Math.max(0, last - 4L * Log.MAX_IN_FLIGHT); number--) {
+            try {
+                highest = Math.max(highest, table.log().require(number).version());
+            } catch (LedgerlineException e) {
+                requireDamage(e);
+            }
+        }
+        return highest;
+    }
+
+    /** Runs {@code change} on what the name stands for, and again while it returns null or that has changed. */
+    private <T> T attempt(String name, Function<Holder, @Nullable T> change) {
+        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            try {
+                T result = change.apply(holderOf(name));
+                if (result != null) {
+                    return result;
+                }
+            } catch (TableEndedException e) {
+                LOG.debug("Looking at {} again: {}", name, e.detail());
+            }
+        }
+        throw LedgerlineException.busy(
+                "The table " + name + " keeps being created and dropped. Nothing was written. Try again.");
+    }
+
+    private Holder holderOf(String name) {
+        CatalogRecord record = catalog.newest(name);
+        if (record == null || record.placement() == null) {
+            return new Holder(record, null, null, null);
+        }
+        OpenTable table = tables.use(record);
+        try {
+            return new Holder(
+                    record, table, table.log().served(table.log().head().current()), null);
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.CORRUPT && table.log().head().isAbandoned()) {
+                throw new TableEndedException(name);
+            }
+            requireDamage(e);
+            return new Holder(record, table, null, e);
+        }
+    }
+
+    private static void requireDamage(LedgerlineException failure) {
+        if (failure.code() != ErrorCode.CORRUPT) {
+            throw failure;
+        }
+    }
+
+    /** Ends the holder's log on the conditions of a {@link Request.Seal}, and returns the record that follows it. */
+    private CatalogRecord publish(Holder holder, CatalogRecord next, @Nullable Long version, long highestVersion) {
+        if (holder.table != null && holder.state != null && holder.state.identity() != null) {
+            try {
+                holder.table.router().send(new Request.Seal(next, holder.liveId(), version, highestVersion));
+            } catch (LedgerlineException e) {
+                CatalogRecord winner = successorAfter(e, next);
+                if (winner != null) {
+                    return winner;
+                } else if (e.code() == ErrorCode.NOT_FOUND) {
+                    throw new TableEndedException(next.name());
+                } else if (e.code() != ErrorCode.CORRUPT || version != null) {
+                    throw e;
+                }
+            }
+        }
+        try {
+            return holder.table == null
+                    ? catalog.publish(holder.record, next)
+                    : holder.table.log().binding().end(next);
+        } catch (LedgerlineException e) {
+            throw outcomeUnknown(e);
+        }
+    }
+
+    /** Whoever met the seal may have published it, whatever became of the reply. */
+    private @Nullable CatalogRecord successorAfter(LedgerlineException failure, CatalogRecord next) {
+        try {
+            return failure.code() == ErrorCode.CONFLICT ? null : catalog.read(next.name(), next.number());
+        } catch (StoreException e) {
+            throw failure.code() == ErrorCode.OUTCOME_UNKNOWN ? failure : e;
+        }
+    }
+
+    /** Chooses where a new table will lie. The name's own folder goes to its first table, unless another log has it. */
+    private Placement place(String name, @Nullable CatalogRecord last) {
+        Placement placement = Placement.fresh(name, last == null && isVacant(name), resources.platform());
+        return new FolderLogs(placement.folder(root)).shutOutOldFormats() ? placement : place(name, last);
+    }
+
+    /** Refuses to make an empty table in the place of one that somebody has copied into the store. */
+    private boolean isVacant(String name) {
+        FolderLogs folder = new FolderLogs(root.under(name));
+        if (folder.logs().stream().anyMatch(incarnation -> hasCommits(name, new Placement(name, incarnation)))) {
+            throw catalog.newest(name) != null
+                    ? new TableEndedException(name)
+                    : LedgerlineException.badRequest(finder.unnamedLogIn(name) + " No table was created.");
+        }
+        return !folder.hasOldLog();
+    }
+
+    /** False for what a create leaves that died or is under way, and for a late write into a folder that was removed. */
+    private boolean hasCommits(String name, Placement placement) {
+        TableLog found = TableLog.open(root, Binding.unpublished(name, placement), resources);
+        try {
+            TableState state = found.history().newest(List.of(), Set.of());
+            return state.exists() && state.version() > 0;
+        } catch (LedgerlineException e) {
+            requireDamage(e);
+            return found.log().isStored(0);
+        }
+    }
+
+    /** Deletes a prepared log that has lost the race for its record. Nothing names it, so a failure costs only room. */
+    private void discard(Placement placement) {
+        Store log = placement.logFolder(root);
+        try {
+            log.delete(Listing.of(log, "").toList());
+        } catch (StoreException e) {
+            LOG.debug("{} is left behind: {}", log.location(), e.detail());
+        }
+    }
+
+    private static LedgerlineException exists(Holder holder) {
+        String name = Objects.requireNonNull(holder.record).name();
+        String damage = holder.damage == null ? "" : " " + holder.damage.detail();
+        return LedgerlineException.conflict("The table " + name + " exists already." + damage, holder.version());
+    }
+
+    private static LedgerlineException outcomeUnknown(LedgerlineException cause) {
+        return new LedgerlineException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "The store did not confirm the catalog's record (" + cause.detail()
+                        + "). Repeat the request with the same Idempotency-Key to find out.",
+                cause);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.Decisions;
+import dev.ledgerline.core.catalog.Decisions.Decision;
+import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.state.Identity;
+import dev.ledgerline.core.state.TableState;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The idempotency key of a create or a drop, by which all its copies get one outcome. Where a method takes the state of
+ * the name's present log, that is for the keys which format 2 kept there.
+ *
+ * @param isRepeatable false if the key was minted here, so that no other copy has it and nothing need be stored
+ */
+record NameKey(String name, String hash, boolean isRepeatable, Catalog catalog, Decisions decisions) {
+    /** The id of the table that a copy has created or dropped, or null if none has. */
+    @Nullable
+    String outcome(@Nullable TableState present) {
+        if (!isRepeatable) {
+            return null;
+        } else if (present != null && present.tableOfKey(hash) != null) {
+            return present.tableOfKey(hash);
+        }
+        Decision decision = decisions.find(hash);
+        if (decision == null || decision.number() == null) {
+            return decision == null ? null : decision.tableId();
+        }
+        CatalogRecord record = catalog.read(name, decision.number());
+        return record != null && record.key().equals(hash) ? record.tableId() : null;
+    }
+
+    /**
+     * For a request with a condition. A refusal lasts, since its reason may pass and a copy that was held up would then
+     * take effect. The key stays free for other conditions.
+     *
+     * @return whether it may take effect as record {@code number}. If not, another copy has seen more, so look again
+     */
+    boolean admit(
+            String condition,
+            @Nullable TableState present,
+            boolean isMet,
+            long number,
+            Supplier<LedgerlineException> conflict) {
+        Decision proposed = isMet ? Decision.as(number) : Decision.REFUSED;
+        String attempt = KeySearch.hash("refused:" + hash + condition);
+        Identity identity = present == null ? null : present.identity();
+        if (identity != null && identity.hasRefused(attempt)) {
+            throw conflict.get();
+        }
+        Long decided = (isRepeatable ? decisions.decide(attempt, proposed) : proposed).number();
+        if (decided == null || ((decided != number || !isMet) && isLost(decided))) {
+            throw conflict.get();
+        }
+        return decided == number && isMet && reserve(number);
+    }
+
+    /** Like {@link #admit}, for the key alone. */
+    boolean reserve(long number) {
+        Long decided =
+                isRepeatable ? decisions.decide(hash, Decision.as(number)).number() : (Long) number;
+        if (decided != null && decided != number && isLost(decided)) {
+            throw LedgerlineException.notFound(
+                    "The table " + name + " that this Idempotency-Key was for has been dropped. Nothing was written.");
+        }
+        return decided != null && decided == number;
+    }
+
+    /** Must come before a log is sealed, since its folder may then be removed. */
+    void carryOver(@Nullable TableState present) {
+        Identity identity = present == null ? null : present.identity();
+        if (identity != null && Objects.requireNonNull(catalog.newest(name)).isInPlace()) {
+            identity.keys().forEach(key -> decisions.decide(key.hash(), new Decision(null, key.tableId())));
+            identity.refusals().forEach(refusal -> decisions.decide(refusal.hash(), Decision.REFUSED));
+        }
+    }
+
+    LedgerlineException refusedBefore(long version) {
+        return LedgerlineException.conflict(
+                "A request like this one was refused, and their Idempotency-Key keeps that outcome."
+                        + " Nothing was written. To try it anew, give it another key.",
+                version);
+    }
+
+    private boolean isLost(long number) {
+        CatalogRecord record = catalog.read(name, number);
+        return record != null && !record.key().equals(hash);
+    }
+}

@@ -1,0 +1,251 @@
+package dev.ledgerline.core.format;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.disk.TestResources;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.store.FaultyStore;
+import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.SimulatedCrash;
+import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.table.ManualClock;
+import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.table.TableFixture;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A store that release 0.3 wrote, whose coordinator was killed. {@code plain} has one commit, {@code dropped} was
+ * dropped, and {@code reused} is the second table in its log, with two commits and two refusals.
+ */
+class MigrationTest {
+    private static final Path ARCHIVE = Path.of("src/test/resources/names-in-format-2.zip");
+    private static final Duration FOR_GOOD = Duration.ofDays(36_500);
+    private static final TableDefinition DEFINITION =
+            TableFixture.DEFINITION.withRetention(FOR_GOOD).withKeyRetention(FOR_GOOD);
+
+    private final ManualClock clock = new ManualClock(1);
+    private final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
+    private final List<Ledger> ledgers = new ArrayList<>();
+    private FaultyStore store = new FaultyStore(SampleTable.unzip(ARCHIVE));
+
+    @AfterEach
+    void close() {
+        stopAll();
+        resources.close();
+    }
+
+    @Test
+    void aStoreThatMayOnlyBeReadIsServedAsItIs() {
+        List<String> before = store.objects().names();
+        FaultyStore readOnly = store.newProcess();
+        readOnly.failAlways(step -> step.kind() == StoreStep.Kind.CREATE || step.kind() == StoreStep.Kind.DELETE);
+        Ledger ledger = start(readOnly);
+
+        ledger.migrate();
+
+        assertServesOldTables(ledger);
+        assertThat(store.objects().names()).isEqualTo(before);
+    }
+
+    @Test
+    void aMigrationThatIsKilledAtAnyStepIsFinishedByTheNext() {
+        atEveryStep(Ledger::migrate, process -> process.losePower(), () -> {
+            assertServesOldTables(start());
+            start().migrate();
+            assertMigrated();
+        });
+    }
+
+    @Test
+    void aMigrationThatIsPausedAtAnyStepUndoesNothingThatOthersDoMeanwhile() {
+        atEveryStep(
+                Ledger::migrate,
+                process -> {
+                    Ledger other = start();
+                    other.migrate();
+                    other.table("plain").drop();
+                    other.create("dropped", DEFINITION);
+                },
+                () -> assertThat(start().tables()).containsExactly("dropped", "reused"));
+    }
+
+    @Test
+    void theKeysAndRefusalsOfOldCreatesAndDropsOutliveTheirLog() {
+        Ledger ledger = start();
+        String second = ledger.table("reused").id();
+        String first = ledger.create("reused", DEFINITION, "first").id();
+        assertThat(first).isNotEqualTo(second);
+
+        ledger.table("reused").drop();
+        removeFolder("reused");
+
+        assertRefused(ErrorCode.CONFLICT, () -> start().create("reused", DEFINITION, "refused"));
+        assertThat(start().create("reused", DEFINITION, "first").id()).isEqualTo(first);
+        assertThat(start().create("reused", DEFINITION, "second").id()).isEqualTo(second);
+        ledger.create("reused", DEFINITION);
+        List.of("a", "b", "c").forEach(path -> add(ledger, "reused", path));
+        start().table("reused").drop("drop-first");
+        assertRefused(ErrorCode.CONFLICT, () -> start().table("reused").drop("refused-drop", 3L));
+        assertThat(describe("reused").version()).isEqualTo(3);
+    }
+
+    @Test
+    void theNameOfAnOldDropGetsANewFolderWhereverItsCreateIsKilled() {
+        atEveryStep(ledger -> ledger.create("dropped", DEFINITION, "again"), FaultyStore::losePower, () -> {
+            String id = start().create("dropped", DEFINITION, "again").id();
+            start().table("dropped").drop("drop-first");
+
+            assertThat(describe("dropped").id()).isEqualTo(id);
+            assertThat(describe("dropped").location()).startsWith("memory/dropped~");
+        });
+    }
+
+    @Test
+    void onlyTheRemovedFolderOfALiveTableIsDamage() {
+        start().migrate();
+        removeFolder("dropped");
+        removeFolder("plain");
+
+        assertRefused(ErrorCode.NOT_FOUND, () -> describe("dropped"));
+        assertThat(start().create("dropped", DEFINITION).describe(At.newest()).version())
+                .isZero();
+        assertRefused(ErrorCode.CORRUPT, () -> describe("plain")).hasMessageContaining("recover");
+    }
+
+    @Test
+    void aTableThatIsDamagedOrOutOfReachBlocksNoOtherAndComesBack() {
+        String slot = "plain/_ledgerline/" + Log.nameOf(1);
+        store.objects().flipBit(slot, 20);
+        FaultyStore process = store.newProcess();
+        process.failAlways(step -> step.name().startsWith("reused/"));
+
+        start(process).migrate();
+
+        assertThat(new Catalog(store, resources.resources()).isMarked()).isTrue();
+        assertRefused(ErrorCode.CORRUPT, () -> describe("plain"));
+        store.objects().flipBit(slot, 20);
+        assertServesOldTables(start());
+        start().migrate();
+        assertMigrated();
+    }
+
+    @Test
+    void aFolderThatIsCopiedInAfterTheMigrationIsNeitherServedNorBuiltOver() {
+        start().migrate();
+        MemoryStore objects = store.objects();
+        objects.list("plain/", "", 100)
+                .forEach(name -> objects.create(name.replace("plain/", "copy/"), ByteBuffer.wrap(objects.read(name))));
+
+        assertRefused(ErrorCode.NOT_FOUND, () -> describe("copy")).hasMessageContaining("ledgerline recover copy");
+        assertRefused(ErrorCode.BAD_REQUEST, () -> start().create("copy", DEFINITION))
+                .hasMessageContaining("ledgerline recover copy");
+        assertThat(start().tables()).containsExactly("plain", "reused");
+    }
+
+    @Test
+    void anOldBackupThatIsPutBackInPlaceIsServed() {
+        start().migrate();
+        add(start(), "plain", "later");
+        removeFolder("plain");
+        MemoryStore backup = SampleTable.unzip(ARCHIVE);
+        backup.list("plain/", "", 100)
+                .forEach(name -> store.objects().create(name, ByteBuffer.wrap(backup.read(name))));
+
+        assertServesOldTables(start());
+        assertThat(add(start(), "plain", "anew")).isEqualTo(2);
+    }
+
+    @Test
+    void whatAnOldCoordinatorWouldReadNextIsOfAFormatThatItRefuses() {
+        Ledger ledger = start();
+        add(ledger, "plain", "b");
+        ledger.create("fresh", DEFINITION);
+
+        for (String name : List.of("plain/_ledgerline/" + Log.nameOf(3), "fresh/_ledgerline/" + Log.nameOf(0))) {
+            assertThat(Envelope.kindOf(store.read(name))).isEqualTo(Envelope.SLOT);
+            assertThat(Envelope.formatOf(store.read(name))).isGreaterThan(2);
+        }
+    }
+
+    /** Each time on the store as the old release left it. */
+    private void atEveryStep(Consumer<Ledger> work, Consumer<FaultyStore> fault, Runnable check) {
+        int step = 0;
+        for (AtomicBoolean struck = new AtomicBoolean(true); struck.getAndSet(false); step++) {
+            store = new FaultyStore(SampleTable.unzip(ARCHIVE));
+            FaultyStore process = store.newProcess();
+            process.at(step, any -> true, () -> {
+                struck.set(true);
+                fault.accept(process);
+            });
+            try {
+                work.accept(start(process));
+            } catch (SimulatedCrash e) {
+                assertThat(struck).isTrue();
+            }
+            if (struck.get()) {
+                check.run();
+            }
+            stopAll();
+        }
+        assertThat(step).isGreaterThan(20);
+    }
+
+    private void assertMigrated() {
+        Catalog catalog = new Catalog(store.durableObjects(), resources.resources());
+        assertThat(catalog.isMarked()).isTrue();
+        assertThat(List.of("dropped", "plain", "reused")).allMatch(name -> catalog.read(name, 0) != null);
+        assertServesOldTables(start());
+    }
+
+    private static void assertServesOldTables(Ledger ledger) {
+        assertThat(ledger.tables()).containsExactly("plain", "reused");
+        assertThat(ledger.table("plain").describe(At.newest()).liveFiles()).isEqualTo(1);
+        assertThat(ledger.table("reused").describe(At.newest()).liveFiles()).isEqualTo(2);
+        assertThat(ledger.table("reused").describe(At.version(1)).liveFiles()).isEqualTo(1);
+        assertRefused(ErrorCode.NOT_FOUND, () -> ledger.table("dropped").describe(At.newest()));
+    }
+
+    private static long add(Ledger ledger, String table, String path) {
+        return TableFixture.commit(ledger.table(table), Edit.add(path, 1), true, CommitOptions.NONE);
+    }
+
+    private TableInfo describe(String table) {
+        return start().table(table).describe(At.newest());
+    }
+
+    private void removeFolder(String name) {
+        store.objects().delete(store.objects().list(name + "/", "", 1000));
+    }
+
+    private Ledger start() {
+        return start(store.newProcess());
+    }
+
+    private Ledger start(FaultyStore process) {
+        ledgers.add(Ledger.embedded(process, resources.resources()));
+        return ledgers.get(ledgers.size() - 1);
+    }
+
+    private void stopAll() {
+        ledgers.forEach(ledger -> ledger.planner().close());
+        ledgers.clear();
+    }
+}
