@@ -124,6 +124,7 @@ final class ObjectCheck {
                 sums(runs.stream());
                 runs.clear();
             }
+            objects.incrementAndGet();
             next.incrementAndGet();
         };
         while (next.get() <= head.slot() && problems.size() < MAX_PROBLEMS) {

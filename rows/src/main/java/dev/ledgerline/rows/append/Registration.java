@@ -108,7 +108,7 @@ final class Registration {
         List<Map<String, @Nullable String>> stored = StoredPartitions.read(engine, storedPartitions, group);
         Map<Integer, FileStatistics> measured = group.footersSuffice()
                 ? Map.of()
-                : new RowStatistics(engine, table, new FileScan(engine, table, batch, List.of(group))).read();
+                : RowStatistics.read(engine, table, new FileScan(engine, table, batch, List.of(group)));
         List<Integer> positions = group.positions();
         return IntStream.range(0, positions.size())
                 .parallel()

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,23 +79,29 @@ public final class FileScan {
             String nulls = Sql.list(table.schema(), column -> as(Sql.cast("NULL", column.type()), column));
             return "SELECT %s, 0 AS %s, 0 AS %s WHERE false".formatted(nulls, FILE_NUMBER, ROW_IN_FILE);
         }
-        return rowsWith(this::rowId);
+        return rowsWith(table.schema(), this::rowId);
+    }
+
+    /** Some of the table's columns, and {@link #ROW_ID}. There must be files to read. */
+    String numberedRowsOf(Predicate<Field> isWanted) {
+        return rowsWith(table.schema().stream().filter(isWanted).toList(), this::rowId);
     }
 
     /** The table's columns, {@link #ROW_ID}, and one more. */
     String numberedRowsWith(Function<ParquetGroup, String> lastColumn) {
-        return rowsWith(group -> rowId(group) + ", " + lastColumn.apply(group));
+        return rowsWith(table.schema(), group -> rowId(group) + ", " + lastColumn.apply(group));
     }
 
     private String rowId(ParquetGroup group) {
         return "%s::INTEGER AS %s, file_row_number AS %s".formatted(fileNumber(group), FILE_NUMBER, ROW_IN_FILE);
     }
 
-    private String rowsWith(Function<ParquetGroup, String> lastColumn) {
+    private String rowsWith(List<Field> wanted, Function<ParquetGroup, String> lastColumn) {
         StringJoiner selects = new StringJoiner(" UNION ALL ");
         for (ParquetGroup group : groups) {
-            String columns = Sql.list(table.schema(), column -> as(value(group, column), column));
-            selects.add("SELECT %s, %s FROM %s".formatted(columns, lastColumn.apply(group), group.source()));
+            StringJoiner columns = new StringJoiner(", ");
+            wanted.forEach(column -> columns.add(as(value(group, column), column)));
+            selects.add("SELECT %s FROM %s".formatted(columns.add(lastColumn.apply(group)), group.source()));
         }
         return selects.toString();
     }

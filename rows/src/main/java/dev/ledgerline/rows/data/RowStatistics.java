@@ -15,10 +15,13 @@ import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.duck.Types;
 import dev.ledgerline.rows.duck.ValueText;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the statistics of data files from their rows, where no footer or entry is to be believed. */
@@ -26,15 +29,16 @@ public final class RowStatistics {
     /** Longer than any bound that a table keeps whole, so that a cut changes no comparison with one. */
     private static final int TEXT_CHARACTERS = 257;
 
+    /** DuckDB needs over a MiB for each leaf of a query. */
+    private static final int LEAVES_AT_ONCE = 100;
+
     private final Engine engine;
     private final List<Leaf> leaves;
     private final String select;
 
-    public RowStatistics(Engine engine, TableDefinition table, FileScan scan) {
+    private RowStatistics(Engine engine, List<Leaf> leaves, String rows) {
         this.engine = engine;
-        leaves = table.leaves().stream()
-                .filter(leaf -> !table.partitionBy().contains(leaf.path().get(0)))
-                .toList();
+        this.leaves = leaves;
         StringJoiner measures = new StringJoiner(", ").add(FileScan.FILE_NUMBER + " AS file, count(*) AS records");
         for (Leaf leaf : leaves) {
             String value = Sql.name(leaf.path().get(0));
@@ -50,10 +54,24 @@ public final class RowStatistics {
                         .add(bound.formatted("max", value, maximum(leaf)));
             }
         }
-        select = "SELECT %s FROM (%s) GROUP BY 1".formatted(measures, scan.numberedRows());
+        select = "SELECT %s FROM (%s) GROUP BY 1".formatted(measures, rows);
     }
 
-    /** The leaves that have statistics. */
+    /** Divides a table's leaves among queries. There is at least one, which counts the rows. */
+    public static List<RowStatistics> of(Engine engine, TableDefinition table, FileScan scan) {
+        List<Leaf> leaves = table.leaves().stream()
+                .filter(leaf -> !table.partitionBy().contains(leaf.path().get(0)))
+                .toList();
+        List<RowStatistics> parts = new ArrayList<>();
+        for (int from = 0; from == 0 || from < leaves.size(); from += LEAVES_AT_ONCE) {
+            List<Leaf> some = leaves.subList(from, Math.min(from + LEAVES_AT_ONCE, leaves.size()));
+            Set<String> names = some.stream().map(leaf -> leaf.path().get(0)).collect(Collectors.toSet());
+            parts.add(new RowStatistics(engine, some, scan.numberedRowsOf(column -> names.contains(column.name()))));
+        }
+        return parts;
+    }
+
+    /** The leaves that this part measures. */
     public List<Leaf> leaves() {
         return leaves;
     }
@@ -79,23 +97,27 @@ public final class RowStatistics {
     }
 
     /** The statistics of each file that has rows, by its number. */
-    public Map<Integer, FileStatistics> read() {
+    public static Map<Integer, FileStatistics> read(Engine engine, TableDefinition table, FileScan scan) {
+        Map<Integer, FileStatistics> byFile = new HashMap<>();
+        of(engine, table, scan).forEach(part -> part.addTo(byFile));
+        return byFile;
+    }
+
+    private void addTo(Map<Integer, FileStatistics> byFile) {
         StringJoiner columns = new StringJoiner(", ").add("file, records");
         for (Leaf leaf : leaves) {
             columns.add(nulls(leaf)).add(text(minimum(leaf), leaf.type())).add(text(maximum(leaf), leaf.type()));
         }
-        Map<Integer, FileStatistics> byFile = new HashMap<>();
         engine.forEachRow("SELECT %s FROM (%s)".formatted(columns, select), row -> {
-            FileStatistics statistics = new FileStatistics(row.getLong(2));
+            long rows = row.getLong(2);
+            FileStatistics statistics = byFile.computeIfAbsent(row.getInt(1), file -> new FileStatistics(rows));
             int column = 3;
             for (Leaf leaf : leaves) {
                 JsonNode nulls = LongNode.valueOf(row.getLong(column++));
                 JsonNode lowest = json(row.getString(column++), leaf.type());
                 statistics.put(leaf, lowest, json(row.getString(column++), leaf.type()), nulls);
             }
-            byFile.put(row.getInt(1), statistics);
         });
-        return byFile;
     }
 
     /** As with footers, binary values and years that take other than four digits get no bounds. */

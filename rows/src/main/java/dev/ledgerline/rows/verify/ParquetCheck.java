@@ -12,7 +12,6 @@ import dev.ledgerline.parquet.StoredColumn;
 import dev.ledgerline.parquet.StoredSchema;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.LocalFile;
-import dev.ledgerline.rows.data.RowStatistics;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
@@ -133,11 +132,7 @@ public final class ParquetCheck implements DataFileCheck {
             }
         }
         if (!wellTyped.isEmpty()) {
-            RowStatistics measured = new RowStatistics(engine, table, new FileScan(engine, table, files, wellTyped));
-            List<Integer> numbers = wellTyped.stream()
-                    .flatMap(group -> group.positions().stream())
-                    .toList();
-            problems.addAll(new StatisticsCheck(table, measured).falsehoods(engine, files, numbers));
+            problems.addAll(StatisticsCheck.falsehoods(engine, table, files, wellTyped));
         }
         files.parallelStream()
                 .map(ParquetCheck::damagedPageIn)

@@ -12,16 +12,20 @@ import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.RowStatistics;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.duck.ValueText;
+import dev.ledgerline.rows.parquet.ParquetGroup;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +51,7 @@ final class StatisticsCheck {
      */
     private record Claim(List<String> path, String title, String actual, UnaryOperator<String> isFalse) {}
 
-    StatisticsCheck(TableDefinition table, RowStatistics measured) {
+    private StatisticsCheck(TableDefinition table, RowStatistics measured) {
         this.measured = measured;
         required = measured.leaves().stream()
                 .filter(leaf -> Fields.along(table.schema(), leaf).stream().noneMatch(Field::nullable))
@@ -71,8 +75,20 @@ final class StatisticsCheck {
         }
     }
 
-    /** The first false statistic of each of the numbered files that has one. */
-    List<String> falsehoods(Engine engine, List<LocalFile> files, List<Integer> numbers) {
+    /** A false statistic of each file in these groups that has any. */
+    static List<String> falsehoods(
+            Engine engine, TableDefinition table, List<LocalFile> files, List<ParquetGroup> groups) {
+        List<Integer> numbers =
+                groups.stream().flatMap(group -> group.positions().stream()).toList();
+        Map<Integer, String> byFile = new TreeMap<>();
+        for (RowStatistics part : RowStatistics.of(engine, table, new FileScan(engine, table, files, groups))) {
+            new StatisticsCheck(table, part).addFalsehoods(engine, files, numbers, byFile);
+        }
+        return List.copyOf(byFile.values());
+    }
+
+    private void addFalsehoods(
+            Engine engine, List<LocalFile> files, List<Integer> numbers, Map<Integer, String> byFile) {
         StringJoiner columns = new StringJoiner(", ").add("file INTEGER");
         StringJoiner firstFalse = new StringJoiner(" ", "CASE ", " END");
         for (Leaf leaf : required) {
@@ -104,10 +120,12 @@ final class StatisticsCheck {
                 rows.endRow();
             }
         });
-        return engine.list(
-                "SELECT file, %s AS problem FROM %s LEFT JOIN (%s) USING (file) WHERE problem IS NOT NULL ORDER BY file"
+        engine.forEachRow(
+                "SELECT file, %s AS problem FROM %s LEFT JOIN (%s) USING (file) WHERE problem IS NOT NULL"
                         .formatted(firstFalse, committed, measured.select()),
-                row -> files.get(row.getInt(1)).location() + ": " + row.getString(2));
+                row -> byFile.putIfAbsent(
+                        row.getInt(1), files.get(row.getInt(1)).location() + ": " + row.getString(2)));
+        engine.execute("DROP TABLE " + committed);
     }
 
     /** A file without rows has no measures. */

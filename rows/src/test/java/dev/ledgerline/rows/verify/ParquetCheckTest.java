@@ -13,6 +13,10 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.TestCluster;
 import dev.ledgerline.rows.append.AppendOptions;
+import dev.ledgerline.rows.data.FileScan;
+import dev.ledgerline.rows.data.LocalFile;
+import dev.ledgerline.rows.data.RowStatistics;
+import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.s3.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +79,37 @@ class ParquetCheckTest {
         assertThat(problems).hasSameSizeAs(claims.values());
         claims.values().forEach(problem -> assertThat(problems)
                 .anyMatch(found -> found.contains(problem.hashCode() + ": " + problem)));
+    }
+
+    @Test
+    void aWideTableIsCheckedToItsLastColumnInLittleMemory() {
+        List<String> names = IntStream.range(0, 1_000).mapToObj(i -> "c" + i).toList();
+        TableDefinition wide = table(String.join(" long; ", names) + " long");
+        cluster.client.create("wide", wide);
+        Path path =
+                Path.of(cluster.putParquet("wide", "file", "SELECT 7::BIGINT " + String.join(", 7::BIGINT ", names)));
+        DataFile entry = DataFile.of("file", 0).withStats("{\"minValues\":{\"c0\":7,\"c999\":8}}");
+        List<LocalFile> files = List.of(new LocalFile(entry, path));
+
+        try (Engine engine = Engine.open()) {
+            engine.execute("SET memory_limit = '400MiB'; SET threads = 2");
+            FileScan scan = new FileScan(engine, wide, files);
+
+            assertThat(StatisticsCheck.falsehoods(engine, wide, files, scan.groups()))
+                    .singleElement()
+                    .asString()
+                    .contains("the minimum of 'c999' was committed as 8");
+            assertThat(RowStatistics.read(engine, wide, scan).get(0).toJson()).contains("\"c0\":0", "\"c999\":0");
+        }
+    }
+
+    @Test
+    void aSmallTablesLogCountsAsStoredObjects() {
+        long before = cluster.client.table("t").verify().objects();
+        commit("file", ROWS, null);
+
+        assertThat(before).isPositive();
+        assertThat(cluster.client.table("t").verify().objects()).isGreaterThan(before);
     }
 
     @Test
