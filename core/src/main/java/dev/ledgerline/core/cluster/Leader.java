@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.cleanup.Cleaner;
+import dev.ledgerline.core.cleanup.Pins;
 import dev.ledgerline.core.commit.Claims;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Committer;
@@ -28,6 +29,7 @@ public final class Leader {
     private final Committer committer;
     private final MergeTracker merges;
     private final Claims claims;
+    private final Pins pins;
 
     public Leader(TableLog table, Planner planner, BackgroundJobs jobs) {
         this.table = table;
@@ -35,6 +37,7 @@ public final class Leader {
         this.committer = new Committer(table, planner, jobs.checkpointer());
         this.merges = new MergeTracker(table, planner, committer);
         this.claims = new Claims(table);
+        this.pins = new Pins(table);
     }
 
     /** Begins a log that nobody else knows of yet. */
@@ -112,5 +115,9 @@ public final class Leader {
 
     Claims claims() {
         return claims;
+    }
+
+    public Pins pins() {
+        return pins;
     }
 }

@@ -226,4 +226,27 @@ public sealed interface Request {
             return Answer.of(NOTHING);
         }
     }
+
+    /** Answered with the pin's version. */
+    record Pin(String tableId, String id) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.pins().pin(tableId, id));
+        }
+    }
+
+    record RenewPin(String tableId, String id) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.pins().renew(tableId, id));
+        }
+    }
+
+    record ReleasePin(String tableId, String id) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            leader.pins().release(tableId, id);
+            return Answer.of(NOTHING);
+        }
+    }
 }

@@ -142,11 +142,11 @@ public final class Claims {
             return List.of(new Entry.Claimed(DatedRun.ids(records), claims, oldestVersion));
         }
 
-        /** Whether neither retention nor a merge needs the versions before {@code oldestVersion}. */
+        /** Whether neither retention, a merge nor a pin needs the versions before {@code oldestVersion}. */
         private boolean mayGo(List<DatedRun> records, long oldestVersion, TableState draft) {
             Duration retention = draft.definition().retention();
             return records.stream().allMatch(run -> run.hasExpired(retention, startMillis))
-                    && draft.merges().stream().noneMatch(merge -> merge.readVersion() < oldestVersion);
+                    && draft.oldestHeldVersion() >= oldestVersion;
         }
 
         private boolean isInUse(TableState state) {

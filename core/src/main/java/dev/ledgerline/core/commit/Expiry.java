@@ -42,11 +42,9 @@ final class Expiry {
         }
     }
 
-    /** What goes into the log with the change. Open merges keep their versions. */
+    /** What goes into the log with the change. Open merges and pins keep their versions. */
     List<Entry> entries(TableState draft) {
-        long oldest = draft.merges().stream()
-                .mapToLong(Entry.MergeOpened::readVersion)
-                .reduce(oldestVersion, Math::min);
+        long oldest = Math.min(oldestVersion, draft.oldestHeldVersion());
         return oldest <= draft.oldestVersion()
                 ? List.of()
                 : List.of(new Entry.Claimed(List.of(), draft.layout().claims(), oldest));

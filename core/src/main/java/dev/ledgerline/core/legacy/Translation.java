@@ -70,6 +70,7 @@ public final class Translation implements OldFormats {
                         upkeep.vacuumedVersion(),
                         upkeep.repairedSlot(),
                         upkeep.damaged(),
+                        List.of(),
                         null));
     }
 

@@ -238,4 +238,23 @@ public sealed interface Entry {
             @Tag("x") List<RunId> consumed,
             @Tag("c") List<Claim> claims,
             @Tag("v") long oldestVersion) implements Entry {}
+
+    /** Cleanup and vacuum leave {@code version} and all later ones alone, until this is {@link Unpinned}. */
+    @Tag("pin")
+    record Pinned(@Tag("i") String id, @Tag("v") long version) implements Entry {}
+
+    @Tag("unpin")
+    record Unpinned(@Tag("i") String id) implements Entry {}
+
+    /**
+     * The commit that follows in this slot is {@code version}, and the table has no earlier one. Only a log that no
+     * catalog record names yet takes this.
+     *
+     * @param keys with {@code receipts}, those of the table that this one is a copy of
+     */
+    @Tag("recover")
+    record Recovered(
+            @Tag("v") long version,
+            @Tag("k") List<DatedRun> keys,
+            @Tag("r") List<Receipt> receipts) implements Entry {}
 }

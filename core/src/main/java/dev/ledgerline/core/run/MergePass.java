@@ -3,6 +3,7 @@ package dev.ledgerline.core.run;
 import dev.ledgerline.api.LedgerlineException;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,7 @@ final class MergePass {
     private final List<MaskedRun> newestFirst;
     private final RunOutput output;
     private final Duplicates policy;
-    private final int addedFlags;
+    private final IntUnaryOperator flags;
     private final int partRows;
     private final Runnable pause;
 
@@ -29,14 +30,14 @@ final class MergePass {
             List<MaskedRun> newestFirst,
             RunOutput output,
             Duplicates policy,
-            int addedFlags,
+            IntUnaryOperator flags,
             MergeSizing sizing,
             Lock turn,
             Runnable pause) {
         this.newestFirst = newestFirst;
         this.output = output;
         this.policy = policy;
-        this.addedFlags = addedFlags;
+        this.flags = flags;
         this.partRows = sizing.partRows();
         this.turn = turn;
         this.pause = pause;
@@ -92,7 +93,7 @@ final class MergePass {
             entries.endRow(
                     entry.size(),
                     entry.modificationTime(),
-                    entry.flags() | addedFlags,
+                    flags.applyAsInt(entry.flags()),
                     entry.partitionDictionary(),
                     entry.partitionId());
             hasMore = advanceToNextPath();

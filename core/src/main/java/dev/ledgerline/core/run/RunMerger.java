@@ -9,6 +9,7 @@ import dev.ledgerline.core.runtime.Cores.Priority;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the live rows of runs into a new run, which shares no object with them. */
@@ -16,17 +17,17 @@ public final class RunMerger {
     private final Resources resources;
     private final long bornSlot;
     private final Duplicates policy;
-    private final int addedFlags;
+    private final IntUnaryOperator flags;
     private final Use use;
     private final Priority priority;
     private final long shareBytes;
 
     private RunMerger(
-            Resources resources, long bornSlot, Duplicates policy, int addedFlags, Use use, Priority priority) {
+            Resources resources, long bornSlot, Duplicates policy, IntUnaryOperator flags, Use use, Priority priority) {
         this.resources = resources;
         this.bornSlot = bornSlot;
         this.policy = policy;
-        this.addedFlags = addedFlags;
+        this.flags = flags;
         this.use = use;
         this.priority = priority;
         this.shareBytes = resources.memory().shareBytes(use);
@@ -48,19 +49,25 @@ public final class RunMerger {
             Duplicates policy,
             Use use,
             Priority priority) {
-        return new RunMerger(target.resources(), bornSlot, policy, 0, use, priority)
+        return new RunMerger(target.resources(), bornSlot, policy, IntUnaryOperator.identity(), use, priority)
                 .merge(oldestFirst, target, inlineLimitBytes);
     }
 
     /** Like {@link #merge}, for adds that bring rows back: each changes data, whatever it did at first. */
     public static @Nullable RunRef mergeAsDataChanges(List<MaskedRun> oldestFirst, Runs target, long bornSlot) {
+        return mergeFlagged(oldestFirst, target, bornSlot, flags -> flags | RowBatch.DATA_CHANGE);
+    }
+
+    /** The same for adds whose files have all been copied into the table's folder, imported ones too. */
+    public static @Nullable RunRef mergeAsOwnFiles(List<MaskedRun> oldestFirst, Runs target, long bornSlot) {
+        return mergeFlagged(
+                oldestFirst, target, bornSlot, flags -> (flags | RowBatch.DATA_CHANGE) & ~RowBatch.EXTERNAL);
+    }
+
+    private static @Nullable RunRef mergeFlagged(
+            List<MaskedRun> oldestFirst, Runs target, long bornSlot, IntUnaryOperator flags) {
         return new RunMerger(
-                        target.resources(),
-                        bornSlot,
-                        Duplicates.NEWEST_WINS,
-                        RowBatch.DATA_CHANGE,
-                        Use.MAINTENANCE,
-                        Priority.BULK)
+                        target.resources(), bornSlot, Duplicates.NEWEST_WINS, flags, Use.MAINTENANCE, Priority.BULK)
                 .merge(oldestFirst, target, 0);
     }
 
@@ -128,7 +135,7 @@ public final class RunMerger {
                     newestFirst,
                     output,
                     policy,
-                    addedFlags,
+                    flags,
                     sizing,
                     resources.platform().newLock(),
                     pause);

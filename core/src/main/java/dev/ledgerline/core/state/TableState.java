@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,6 +152,19 @@ public record TableState(
 
     public Optional<Entry.MergeOpened> merge(RunId id) {
         return merges.stream().filter(merge -> merge.id().equals(id)).findAny();
+    }
+
+    public Optional<Entry.Pinned> pin(String id) {
+        return upkeep.pins().stream().filter(pin -> pin.id().equals(id)).findAny();
+    }
+
+    /** The oldest version that an open merge reads or a pin keeps, whatever the retention. Otherwise the largest number. */
+    public long oldestHeldVersion() {
+        return LongStream.concat(
+                        merges.stream().mapToLong(Entry.MergeOpened::readVersion),
+                        upkeep.pins().stream().mapToLong(Entry.Pinned::version))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     public TableState withLayout(Layout next) {

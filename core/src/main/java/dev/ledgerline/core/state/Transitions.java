@@ -139,6 +139,14 @@ public final class Transitions {
                             .withUpkeep(noted.upkeep().converged());
         } else if (entry instanceof Entry.CleanupAnnounced announced) {
             return state.withUpkeep(upkeep.announced(announced.cleanup()));
+        } else if (entry instanceof Entry.Pinned pin) {
+            return state.withUpkeep(upkeep.withPins(plus(upkeep.pins(), List.of(pin))));
+        } else if (entry instanceof Entry.Unpinned released) {
+            return state.withUpkeep(upkeep.withPins(upkeep.pins().stream()
+                    .filter(pin -> !pin.id().equals(released.id()))
+                    .toList()));
+        } else if (entry instanceof Entry.Recovered recovered) {
+            return recover(state, recovered);
         }
         return claim(state, (Entry.Claimed) entry);
     }
@@ -272,6 +280,13 @@ public final class Transitions {
         List<Receipt> unsaved = Receipts.of(receipts).withoutFirst((int) run.count());
         return state.withLayout(layout.withShelf(RecordKind.KEYS, plus(layout.keys(), List.of(run)))
                 .withReceipts(unsaved));
+    }
+
+    private static TableState recover(TableState state, Entry.Recovered entry) {
+        Layout layout = state.layout();
+        return state.withLayout(layout.withShelf(RecordKind.KEYS, plus(layout.keys(), entry.keys()))
+                        .withReceipts(plus(layout.receipts(), entry.receipts())))
+                .withUpkeep(state.upkeep().vacuumed(entry.version()));
     }
 
     private static TableState claim(TableState state, Entry.Claimed entry) {

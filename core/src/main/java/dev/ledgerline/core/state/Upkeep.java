@@ -2,6 +2,7 @@ package dev.ledgerline.core.state;
 
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.log.Cleanup;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.RunId;
 import java.util.Collection;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param vacuumedVersion earlier versions list files that vacuum has claimed
  * @param repairedSlot the slot of the last {@link Entry.Repaired}, or -1
  * @param damaged objects that no replay should use
+ * @param pins the versions that are being copied
  * @param divergedSlot after which this process's layout is not the log's, having avoided damage; null in every root
  */
 public record Upkeep(
@@ -25,8 +27,9 @@ public record Upkeep(
         @Tag("x") long vacuumedVersion,
         @Tag("r") long repairedSlot,
         @Tag("d") List<RunId> damaged,
+        @Tag("p") List<Entry.Pinned> pins,
         @Tag("y") @Nullable Long divergedSlot) {
-    static final Upkeep NONE = new Upkeep(0, 0, Cleanup.NONE, 0, -1, List.of(), null);
+    static final Upkeep NONE = new Upkeep(0, 0, Cleanup.NONE, 0, -1, List.of(), List.of(), null);
 
     public boolean hasDiverged() {
         return divergedSlot != null;
@@ -35,7 +38,7 @@ public record Upkeep(
     public Upkeep checkpointed(long version, long slot) {
         return slot < checkpointSlot
                 ? this
-                : new Upkeep(version, slot, cleanup, vacuumedVersion, repairedSlot, damaged, divergedSlot);
+                : new Upkeep(version, slot, cleanup, vacuumedVersion, repairedSlot, damaged, pins, divergedSlot);
     }
 
     public Upkeep divergedAt(long slot) {
@@ -45,7 +48,13 @@ public record Upkeep(
     public Upkeep avoiding(Collection<RunId> more) {
         List<RunId> all =
                 Stream.concat(damaged.stream(), more.stream()).distinct().toList();
-        return new Upkeep(checkpointVersion, checkpointSlot, cleanup, vacuumedVersion, repairedSlot, all, divergedSlot);
+        return new Upkeep(
+                checkpointVersion, checkpointSlot, cleanup, vacuumedVersion, repairedSlot, all, pins, divergedSlot);
+    }
+
+    Upkeep withPins(List<Entry.Pinned> next) {
+        return new Upkeep(
+                checkpointVersion, checkpointSlot, cleanup, vacuumedVersion, repairedSlot, damaged, next, divergedSlot);
     }
 
     Upkeep converged() {
@@ -54,24 +63,27 @@ public record Upkeep(
 
     Upkeep forNewTable(long slot) {
         Cleanup unthinned = new Cleanup(cleanup.horizonSlot(), cleanup.floorSlot(), cleanup.floorVersion(), 0);
-        return new Upkeep(0, slot, unthinned, 0, repairedSlot, damaged, divergedSlot);
+        return new Upkeep(0, slot, unthinned, 0, repairedSlot, damaged, pins, divergedSlot);
     }
 
     public Upkeep announced(Cleanup next) {
         return new Upkeep(
-                checkpointVersion, checkpointSlot, next, vacuumedVersion, repairedSlot, damaged, divergedSlot);
+                checkpointVersion, checkpointSlot, next, vacuumedVersion, repairedSlot, damaged, pins, divergedSlot);
     }
 
     Upkeep vacuumed(long version) {
         long oldest = Math.max(vacuumedVersion, version);
-        return new Upkeep(checkpointVersion, checkpointSlot, cleanup, oldest, repairedSlot, damaged, divergedSlot);
+        return new Upkeep(
+                checkpointVersion, checkpointSlot, cleanup, oldest, repairedSlot, damaged, pins, divergedSlot);
     }
 
     Upkeep repaired(long slot) {
-        return new Upkeep(checkpointVersion, checkpointSlot, cleanup, vacuumedVersion, slot, damaged, divergedSlot);
+        return new Upkeep(
+                checkpointVersion, checkpointSlot, cleanup, vacuumedVersion, slot, damaged, pins, divergedSlot);
     }
 
     private Upkeep withDivergedSlot(@Nullable Long slot) {
-        return new Upkeep(checkpointVersion, checkpointSlot, cleanup, vacuumedVersion, repairedSlot, damaged, slot);
+        return new Upkeep(
+                checkpointVersion, checkpointSlot, cleanup, vacuumedVersion, repairedSlot, damaged, pins, slot);
     }
 }
