@@ -9,6 +9,10 @@ Fixed. Listed as faults/06.
 **Fix** After a timeout, a data file's transfer asks the store a small question, as whole reads did already. If the store answers, the
 deadline is multiplied by the number of files that the process is transferring. A silent store fails as soon as before.
 
+That mended downloads, and two wrong guesses then showed in uploads over the same link. The question was about the file's own key, which MinIO
+keeps locked while the abandoned upload trickles in; it is now about an absent key. And 32 uploads of 1 MB lay in their sockets' buffers for
+longer than the 15 s that a socket may be silent, so all failed together seven times. Failed transfers are now repeated two at a time.
+
 Judged by reading: a deadline on progress cannot see an upload that lies in the socket's buffer. Fewer transfers after a timeout need several failed
 rounds to find their number, and starting with few slows every short query.
 

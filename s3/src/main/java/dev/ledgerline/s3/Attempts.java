@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -38,6 +40,12 @@ final class Attempts {
 
     /** The data files that this process is sending or fetching, all over one link. */
     private static final AtomicInteger FILE_TRANSFERS = new AtomicInteger();
+
+    /**
+     * Failed transfers are repeated a few at a time. An upload counts as silent while it waits in its socket's buffer,
+     * so on a slow link dozens would fail together again.
+     */
+    private static final Semaphore TURNS_TO_REPEAT = new Semaphore(2, true);
 
     private final String action;
     private final String location;
@@ -98,6 +106,7 @@ final class Attempts {
             ToLongFunction<AwsRequestOverrideConfiguration> due = timeouts > 0 ? unasked : null;
             long carried = due == null ? bytes : 0;
             Duration timeout = Duration.ofMillis((FIRST_TIMEOUT_MILLIS + carried / BYTES_PER_MILLI) << timeouts);
+            boolean hasTurn = isFileTransfer && failures > 0 && due == null && awaitTurn(timeout);
             long startNanos = platform.nanoTime();
             try (Trace.Span unused = Trace.enter(Phase.STORE)) {
                 AwsRequestOverrideConfiguration settings = AwsRequestOverrideConfiguration.builder()
@@ -112,7 +121,21 @@ final class Attempts {
                 throw own;
             } catch (RuntimeException failure) {
                 prepareRetry(failure, platform.nanoTime() - startNanos >= timeout.toNanos());
+            } finally {
+                if (hasTurn) {
+                    TURNS_TO_REPEAT.release();
+                }
             }
+        }
+    }
+
+    /** Goes without one in the end, so that transfers which hang cannot stop all others. */
+    private boolean awaitTurn(Duration patience) {
+        try {
+            return TURNS_TO_REPEAT.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw StoreException.failed(action, location, e);
         }
     }
 

@@ -96,8 +96,9 @@ final class Bucket {
     /** Like {@link #putIfAbsent}, for one of many data files that may share a slow link. */
     boolean putFile(String key, long length, Supplier<InputStream> content) {
         Attempts attempts = new Attempts("create", location(key), length);
+        // MinIO answers nothing about a key while the upload that was given up still trickles in.
         return attempts.transferFile(
-                creation(key, length, content, attempts, false), timeout -> likelySize(key, timeout));
+                creation(key, length, content, attempts, false), timeout -> likelySize(key + ".absent", timeout));
     }
 
     /** Like {@link #putIfAbsent}, for a key that others may want while this process is frozen amid its request. */

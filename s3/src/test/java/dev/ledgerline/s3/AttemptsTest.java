@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.hc.client5.http.impl.ConnectionShutdownException;
@@ -49,6 +51,44 @@ class AttemptsTest {
                 .isInstanceOf(StoreException.class);
 
         assertThat(timeoutsMillis).containsExactly(750L + 2_000, 1_500L, 3_000L);
+    }
+
+    @Test
+    void failedTransfersAreRepeatedTwoAtATime() throws InterruptedException {
+        AtomicInteger repeating = new AtomicInteger();
+        Semaphore link = new Semaphore(0);
+        List<Thread> transfers = Stream.generate(() -> new Thread(() -> {
+                    Attempts large = new Attempts("create", "s3://bucket/file", 1L << 30, clock);
+                    large.transferFile(
+                            settings -> {
+                                if (!large.isRetry()) {
+                                    throw new CancellationException();
+                                }
+                                repeating.incrementAndGet();
+                                link.acquireUninterruptibly();
+                                return true;
+                            },
+                            question -> 0);
+                }))
+                .limit(6)
+                .toList();
+
+        transfers.forEach(Thread::start);
+        while (transfers.stream()
+                                .filter(thread -> thread.getState() == Thread.State.TIMED_WAITING)
+                                .count()
+                        + link.getQueueLength()
+                < transfers.size()) {
+            Thread.sleep(1);
+        }
+        int atOnce = repeating.get();
+        link.release(transfers.size());
+        for (Thread transfer : transfers) {
+            transfer.join();
+        }
+
+        assertThat(atOnce).isLessThanOrEqualTo(2);
+        assertThat(repeating).hasValue(transfers.size());
     }
 
     private Attempts file() {
