@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param serializable whether plain appends after {@code readVersion} conflict too
  * @param app names a streaming writer, together with {@code epoch}
  * @param epoch one at or below the app's last changes nothing, and is answered as {@linkplain CommitResult skipped}
+ * @param fingerprint tells this batch from another of the same {@code epoch}. With it, only a repeat of the app's last
+ *     batch is skipped, and any other epoch at or below the last is a conflict
  * @param refuseRemoved whether adding a path that was removed, and that vacuum has not yet deleted, is a conflict
  */
 public record CommitOptions(
@@ -24,10 +26,11 @@ public record CommitOptions(
         @Nullable String author,
         @Nullable String app,
         @Nullable Long epoch,
+        @Nullable String fingerprint,
         boolean refuseRemoved) {
 
     public static final CommitOptions NONE =
-            new CommitOptions(null, null, null, null, false, null, null, null, null, false);
+            new CommitOptions(null, null, null, null, false, null, null, null, null, null, false);
 
     public CommitOptions withVersion(long version) {
         return new CommitOptions(
@@ -40,6 +43,7 @@ public record CommitOptions(
                 author,
                 app,
                 epoch,
+                fingerprint,
                 refuseRemoved);
     }
 
@@ -54,6 +58,7 @@ public record CommitOptions(
                 author,
                 app,
                 epoch,
+                fingerprint,
                 refuseRemoved);
     }
 
@@ -68,6 +73,7 @@ public record CommitOptions(
                 author,
                 app,
                 epoch,
+                fingerprint,
                 refuseRemoved);
     }
 
@@ -82,6 +88,7 @@ public record CommitOptions(
                 author,
                 app,
                 epoch,
+                fingerprint,
                 refuseRemoved);
     }
 
@@ -96,6 +103,7 @@ public record CommitOptions(
                 author,
                 app,
                 epoch,
+                fingerprint,
                 refuseRemoved);
     }
 
@@ -110,6 +118,7 @@ public record CommitOptions(
                 author,
                 app,
                 epoch,
+                fingerprint,
                 refuseRemoved);
     }
 
@@ -124,6 +133,7 @@ public record CommitOptions(
                 author,
                 app,
                 epoch,
+                fingerprint,
                 refuseRemoved);
     }
 
@@ -138,6 +148,22 @@ public record CommitOptions(
                 author,
                 app,
                 epoch,
+                fingerprint,
+                refuseRemoved);
+    }
+
+    public CommitOptions withFingerprint(@Nullable String fingerprint) {
+        return new CommitOptions(
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                fingerprint,
                 refuseRemoved);
     }
 
@@ -152,6 +178,7 @@ public record CommitOptions(
                 author,
                 app,
                 epoch,
+                fingerprint,
                 refuseRemoved);
     }
 }

@@ -191,6 +191,36 @@ class RoutesTest {
     }
 
     @Test
+    void tablesAreFoundByTheirNameInAnyLetterCase() {
+        served.create("Sought");
+        served.create("sought2");
+
+        assertThat(served.get("/v1/tables?name=SOUGHT").json()).hasToString("{\"tables\":[\"Sought\"]}");
+    }
+
+    @Test
+    void withAFingerprintOnlyARepeatOfTheLastBatchIsSkipped() {
+        String table = served.create("fingerprints");
+        String epoch = "POST " + table + "/commits?app=scanner&epoch=";
+        served.send(epoch + 1, adds(0, 1)).expect(200);
+        assertThat(served.send(epoch + "1&fingerprint=a", adds(1, 2)).body())
+                .as("the last batch has none to compare")
+                .contains("skipped");
+        served.send(epoch + "2&fingerprint=b", adds(1, 2)).expect(200);
+        served.send("POST " + table + "/checkpoints", "").expect(200);
+
+        assertThat(served.send(epoch + "2&fingerprint=b", adds(2, 3)).body()).contains("skipped");
+        served.send(epoch + "2&fingerprint=c", adds(2, 3)).expect(409);
+        served.send(epoch + "1&fingerprint=b", adds(2, 3)).expect(409);
+        served.send(epoch + "3&fingerprint=" + "x".repeat(65), adds(2, 3)).expect(400);
+        served.send(epoch + "3&fingerprint=c", adds(2, 3)).expect(200);
+
+        served.send("POST " + table + "/restore", "{\"version\":2}").expect(200);
+        served.send(epoch + "2&fingerprint=c", adds(3, 4)).expect(409);
+        assertThat(served.send(epoch + "3&fingerprint=d", adds(3, 4)).json()).hasToString("{\"version\":5}");
+    }
+
+    @Test
     void aRestoreNamesTheColumnsThatStay() {
         String table = served.create("widened");
         served.commit(table, adds(0, 1));

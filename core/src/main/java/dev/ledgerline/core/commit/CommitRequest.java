@@ -13,6 +13,7 @@ import dev.ledgerline.core.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public record CommitRequest(
         @Nullable Integer columns,
         @Nullable Long checkedSlot) {
     private static final int MAX_TEXT_LENGTH = 256;
+    private static final Pattern FINGERPRINT = Pattern.compile("\\p{Graph}{1,64}");
 
     public static CommitRequest of(String tableId, Change change, CommitOptions options, Platform platform) {
 
@@ -46,6 +48,12 @@ public record CommitRequest(
         requireShort("app", options.app());
         if ((options.app() == null) != (options.epoch() == null)) {
             throw LedgerlineException.badRequest("Give both app and epoch, or neither.");
+        }
+        if (options.fingerprint() != null
+                && (options.epoch() == null
+                        || !FINGERPRINT.matcher(options.fingerprint()).matches())) {
+            throw LedgerlineException.badRequest(
+                    "A fingerprint goes with an epoch, and is 1 to 64 visible ASCII characters.");
         }
         if (options.readVersion() == null && (options.where() != null || options.serializable())) {
             throw LedgerlineException.badRequest(

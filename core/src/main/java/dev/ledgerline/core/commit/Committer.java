@@ -243,9 +243,7 @@ public final class Committer {
 
         private List<Entry> decideAnew(TableState draft, long timeMillis) {
             Entry.Epoch epoch = epoch();
-            if (epoch != null
-                    && draft.epochs().containsKey(epoch.app())
-                    && draft.epochs().get(epoch.app()).number() >= epoch.number()) {
+            if (epoch != null && isRepeat(epoch, draft)) {
                 result = new CommitResult(draft.version(), true);
                 return List.of(new Entry.EpochSkipped(request.key(), change.digest(), timeMillis));
             }
@@ -268,6 +266,25 @@ public final class Committer {
                     ? List.of(commit)
                     : Stream.concat(expiry.entries(draft).stream(), Stream.of(commit))
                             .toList();
+        }
+
+        /** A writer that gives fingerprints repeats only its last batch, so any other old number stands for new rows. */
+        private boolean isRepeat(Entry.Epoch epoch, TableState draft) {
+            Entry.Epoch last = draft.epochs().get(epoch.app());
+            if (last == null || last.number() < epoch.number()) {
+                return false;
+            }
+            boolean mayBeTheLast =
+                    last.number() == epoch.number() && (last.fingerprint() == null || last.equals(epoch));
+            if (epoch.fingerprint() == null || mayBeTheLast) {
+                return true;
+            }
+            throw conflict(
+                    ("This batch %d of %s is no repeat of its last, %d. The writer's checkpoint was set back, or"
+                                    + " another writer has a copy of it. Go on from the newest checkpoint, or restore"
+                                    + " the table to a version with an epoch below %1$d ('describe --json').")
+                            .formatted(epoch.number(), epoch.app(), last.number()),
+                    draft);
         }
 
         private void requireAdmissible(TableState draft) {
@@ -359,7 +376,7 @@ public final class Committer {
         private Entry.@Nullable Epoch epoch() {
             return options.app() == null || options.epoch() == null
                     ? null
-                    : new Entry.Epoch(options.app(), options.epoch(), null);
+                    : new Entry.Epoch(options.app(), options.epoch(), options.fingerprint());
         }
 
         /** Its runs may be gone, so there is no point in reading them. */

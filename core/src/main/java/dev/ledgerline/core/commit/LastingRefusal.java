@@ -53,7 +53,7 @@ final class LastingRefusal {
                 options.where(),
                 options.serializable(),
                 options.app(),
-                options.epoch(),
+                options.fingerprint() == null ? options.epoch() : options.epoch() + " " + options.fingerprint(),
                 options.refuseRemoved()));
         return KeySearch.hash("refused:" + new String(meaning, StandardCharsets.UTF_8));
     }

@@ -159,7 +159,12 @@ public final class Ledger implements AutoCloseable {
 
     /** The names of the tables, in order. */
     public List<String> tables() {
-        return finder.names();
+        return finder.names(name -> true);
+    }
+
+    /** Those that have this name in any letter case. No other table's trouble holds it up. */
+    public List<String> tablesNamed(String name) {
+        return finder.names(name::equalsIgnoreCase);
     }
 
     /** The newest version of the table with this name and id, unless it has been dropped. Keeps no table in memory. */

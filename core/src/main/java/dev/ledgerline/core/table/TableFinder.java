@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,9 +117,9 @@ final class TableFinder {
                 .formatted(root.under(name).location(), name, root.location());
     }
 
-    /** The names of the tables, in order. */
-    List<String> names() {
-        List<String> folders = catalog.names();
+    /** The wanted names that tables have, in order. It reads no other table. */
+    List<String> names(Predicate<String> wanted) {
+        List<String> folders = catalog.names().stream().filter(wanted).toList();
         boolean[] exist = new boolean[folders.size()];
         AtomicInteger next = new AtomicInteger();
         resources.cores().forEachBlocking(Math.min(READ_AT_ONCE, exist.length), reader -> {

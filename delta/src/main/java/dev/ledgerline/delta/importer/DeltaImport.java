@@ -92,7 +92,7 @@ public final class DeltaImport {
         requireApart(source, store, name);
         DeltaImport delta = new DeltaImport(source, writerZone, resources, progress);
         try (Ledger ledger = Ledger.embedded(store, resources)) {
-            return ledger.tables().contains(name)
+            return ledger.tablesNamed(name).contains(name)
                     ? delta.update(ledger.table(name))
                     : delta.fill(ledger.create(name, delta.definition));
         }

@@ -220,6 +220,6 @@ public final class Append {
     private boolean hasEpoch(TableInfo info) {
         CommitOptions commit = options.commit();
         Long last = commit.app() == null ? null : info.epochs().get(commit.app());
-        return last != null && commit.epoch() != null && commit.epoch() <= last;
+        return last != null && commit.fingerprint() == null && commit.epoch() != null && commit.epoch() <= last;
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits and restores. */
 record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private static final String OPTIONS =
-            "?version&readVersion&where&isolation&operation&author&app&epoch&refuseRemoved";
+            "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved";
 
     record RestoreRequest(@Nullable Long version) {}
 
@@ -92,6 +92,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         requireWith(query, "isolation", "readVersion");
         requireWith(query, "app", "epoch");
         requireWith(query, "epoch", "app");
+        requireWith(query, "fingerprint", "epoch");
         return new CommitOptions(
                 query.optionalNumber("version"),
                 keyOf(exchange),
@@ -102,6 +103,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 query.optionalText("author"),
                 query.optionalText("app"),
                 query.optionalNumber("epoch"),
+                query.optionalText("fingerprint"),
                 query.flag("refuseRemoved"));
     }
 

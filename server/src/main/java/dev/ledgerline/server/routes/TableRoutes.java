@@ -17,7 +17,7 @@ import java.util.Map;
 record TableRoutes(Tables tables, Admission lanes) {
     List<Route> routes() {
         return List.of(
-                Route.of("listTables", "GET /v1/tables", Role.READ, this::list),
+                Route.of("listTables", "GET /v1/tables?name", Role.READ, this::list),
                 Route.of("describeTable", "GET /v1/tables/{table}?version&timestamp", Role.READ, this::describe),
                 Route.of("createTable", "PUT /v1/tables/{table}", Role.ADMIN, this::create),
                 Route.of("alterTable", "PATCH /v1/tables/{table}", Role.ADMIN, this::alter),
@@ -25,9 +25,12 @@ record TableRoutes(Tables tables, Admission lanes) {
     }
 
     private void list(Exchange exchange) {
-        exchange.runIn(
-                lanes.reads(),
-                () -> exchange.sendJson(200, Map.of("tables", tables.ledger().tables())));
+        String name = exchange.query().optionalText("name");
+        exchange.runIn(lanes.reads(), () -> {
+            List<String> names =
+                    name == null ? tables.ledger().tables() : tables.ledger().tablesNamed(name);
+            exchange.sendJson(200, Map.of("tables", names));
+        });
     }
 
     private void describe(Exchange exchange) {
