@@ -114,6 +114,7 @@ public final class TableClient {
                 .query("author", options.author())
                 .query("app", options.app())
                 .query("epoch", options.epoch())
+                .query("fingerprint", options.fingerprint())
                 .query("refuseRemoved", options.refuseRemoved() ? true : null);
     }
 
