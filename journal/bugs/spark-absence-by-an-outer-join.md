@@ -1,7 +1,7 @@
 # A Spark statement that finds what a checkpoint lacks can reach later appends
 
-Fixed for an outer join that is filtered by a plain `IS NULL`, a count of 0, and `NOT IN`, `NOT EXISTS` or `EXCEPT` in a source, a subquery or a `SET`. Open for other
-spellings, and for keys that were picked before they became a checkpoint. Breaks B3.
+Fixed by [the transaction rule](../spark-transactions.md), which refuses any statement that would rewrite such an append. Breaks B3. What follows is the guard that it replaced,
+whose expected failures now pass in `AbsenceTest`.
 
 **Found by** the author, by reading. Three independent tests of the connector added more forms.
 

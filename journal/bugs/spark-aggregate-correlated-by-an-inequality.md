@@ -1,6 +1,6 @@
 # A Spark UPDATE or DELETE failed on an aggregate that is correlated by an inequality
 
-Fixed in sessions that start with the jar. Breaks E2. Nothing was written.
+Fixed, also [after `ADD JAR`](spark-after-add-jar.md). Breaks E2. Nothing was written.
 
 **Found by** the author, in checking a reported lead.
 
@@ -16,6 +16,4 @@ in a session extension, which Spark loads from the jar with no setting. It chang
 **Test.** `ReplaceTest.aDeleteTakesAnAggregateThatIsCorrelatedByAnInequality` and
 `ConditionsAsInSparkTest.anAggregateMayReferToTheOuterRowByAnInequality` and `soItMayInATableWithACharColumn`.
 
-**Cost.** Every session that has the jar walks each plan once more in each round of its optimizer. A session that gets the jar later, by `ADD JAR`,
-lacks the rule and fails as before.
-`LateJarTest` shows that in a session without the extension, and is expected to fail.
+**Cost.** Every session that has the jar walks each plan once more in each round of its optimizer.

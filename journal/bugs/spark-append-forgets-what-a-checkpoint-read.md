@@ -20,3 +20,5 @@ refused if the versions since its read have expired. Some appends are [still not
 
 **Tried and failed.** Counting the application's own commits. A job that kept rows, deleted them and appended them again was left
 without them.
+
+**Since then.** Under [the transaction rule](../spark-transactions.md) an append of rows that were joined with the table is checked against all inserts, its own application's too.

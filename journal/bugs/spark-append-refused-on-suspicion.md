@@ -18,3 +18,5 @@ own overwrites and merges no longer count against it.
 `aLoopOfOverwritesPassesItsEarlierRounds`.
 
 **Cost.** An append whose target was only broadcast behind PySpark's `.rdd` is [not checked](spark-stale-rows-that-pass-for-new.md).
+
+**Since then.** Under [the transaction rule](../spark-transactions.md) a read guards the next append, against others' merges only, and `readVersion = none` is the way out.

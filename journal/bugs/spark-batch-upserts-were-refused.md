@@ -19,3 +19,5 @@ was first scanned does not count as part of the batch.
 **Tried and failed.** Exempting every checkpoint that is older than the batch's version also exempted an earlier batch. The independent test then saw a
 `DELETE … NOT IN` over that batch take an appended row: `BatchUpsertsTest.soDoesOneOfWhatTheBatchBeforeLacks`. An append between the two batches is still
 taken, like [other untraced rows](spark-stale-rows-that-pass-for-new.md).
+
+**Since then.** The guard and some of these tests were replaced by [the transaction rule](../spark-transactions.md).

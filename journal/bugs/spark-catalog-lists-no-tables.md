@@ -1,6 +1,6 @@
 # Spark's `catalog.listTables` fails on a Ledgerline catalog
 
-Fixed for `listTables("ledger")`. Open for `listTables()` after `USE ledger`. Nothing is written, and no answer is wrong.
+Fixed, also after `USE ledger` and `ADD JAR`. Nothing was written, and no answer was wrong.
 
 **Found by** an independent test of the connector, as a lead.
 
@@ -9,14 +9,12 @@ Fixed for `listTables("ledger")`. Open for `listTables()` after `USE ledger`. No
 **Cause.** Spark 4.1 prints a namespace and parses it again, and cannot parse the empty one that these tables are in. `listTables()` fails alike at
 the root of an Iceberg catalog.
 
-**Fix.** `TableListing`, a rule of the session extension, answers that listing with rows whose namespace Spark does not parse. `SHOW TABLES` is unchanged.
+**Fix.** `EmptyNamespaceParser` wraps the session's parser, and takes the empty name within such a listing.
 
-**Test.** `ConnectorTest.theSessionsCatalogListsTheTables`. Its `soItDoesWithoutANameAfterUse` is an expected failure.
+**Test.** `ConnectorTest.theSessionsCatalogListsTheTables`, `soItDoesWithoutANameAfterUse`, and `LateJarTest`.
 
-**Cost.** It rests on how Spark 4.1 reads those rows.
+**Cost.** It knows a listing by the name of Spark's method.
 
-**Tried and failed.** By reading only. Without a name, Spark parses the current namespace before it makes any plan, so only a parser in the place of
-every session's own could help. A namespace such as `default` would change what `SHOW TABLES` prints, and give each table two names, which Spark's
+**Tried and failed.** An optimizer rule answered the listing, but came too late without a name, since Spark parses the current namespace first.
+By reading only: a namespace such as `default` would change what `SHOW TABLES` prints, and give each table two names, which Spark's
 cache takes for two tables.
-
-For `ADD JAR`, `LateJarTest.theSessionsCatalogListsTheTables` is expected to fail.

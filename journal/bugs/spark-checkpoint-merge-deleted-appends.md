@@ -22,3 +22,5 @@ is from two versions, or [it also inserts](spark-upsert-missed-appended-rows.md)
 
 **Tried and failed.** By reasoning only. A `NOT IN` over collected rows is [not guarded](spark-stale-rows-that-pass-for-new.md) against appends. That
 would stop every list of keys to keep in an application that has once read the table.
+
+**Since then.** The guard and some of these tests were replaced by [the transaction rule](../spark-transactions.md).

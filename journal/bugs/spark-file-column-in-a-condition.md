@@ -1,6 +1,6 @@
 # A Spark MERGE, UPDATE or DELETE fails if its condition names `_file`
 
-Open. Near E2. The statement fails, and commits nothing.
+Fixed. Near E2. The statement failed, and committed nothing.
 
 **Found by** an independent test of the connector.
 
@@ -10,6 +10,9 @@ with an `ArrayIndexOutOfBoundsException`.
 **Cause.** Inferred from the plan in the message. Of the hidden columns, a rewrite asks Spark only for the file's group, so `_file` is missing from the
 rows that it tests.
 
-**Test.** `ConnectorTest.aDeleteMayTestTheFileOfARow`, an expected failure.
+**Fix.** A rewrite asks for `_file` too. If the statement has a subquery, Spark leaves that column in the rows that it writes, so the writer drops it. In a `MERGE`'s `ON`,
+Spark forgets to mark it as an outer reference when it chooses the files, which `HiddenMergeKeys` makes up for.
 
-**Tried and failed.** Nothing was tried. To ask for `_file` too would change the rows and the plan of every rewrite.
+**Test.** `WholeFilesTest.aRewriteMayTestTheFileOfARow`.
+
+**Cost.** Not timed: the path travels with each row of every rewrite.

@@ -1,7 +1,7 @@
 # Harmless Spark statements get `conflict` from an unrelated append
 
-Fixed for a list in a `foreachBatch`, a tombstone and a cutoff. Open for three forms. Caused by [a wider guard](spark-absence-by-an-outer-join.md).
-Breaks E3. No data is lost.
+Fixed by [the transaction rule](../spark-transactions.md), under which forms 4 and 6 run unless they would rewrite an appended row. Form 5 does rewrite one, and runs with
+`readVersion = none`. Breaks E3. No data was lost. What follows is the guard that it replaced; the tests are now in `AppendedMatchesTest` and `BatchUpsertsTest`.
 
 **Found by** an independent test of that fix.
 

@@ -15,3 +15,5 @@ nothing matched, so there was no commit for a coordinator to refuse.
 **Test.** `AbsenceTest.aJobThatHasUpdatedRowsSinceIsRefused`.
 
 **Cost.** None for a statement that changes rows, which got `conflict` from the coordinator already.
+
+**Since then.** The guard and some of these tests were replaced by [the transaction rule](../spark-transactions.md).

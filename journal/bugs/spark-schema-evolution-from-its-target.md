@@ -1,6 +1,6 @@
 # A Spark MERGE added its columns and then failed, if its source was a frame of the target
 
-Fixed in sessions that start with the jar. Breaks E5. No rows were written.
+Fixed, also [after `ADD JAR`](spark-after-add-jar.md). Breaks E5. No rows were written.
 
 **Found by** an independent test of the connector.
 
@@ -15,5 +15,4 @@ loaded again.
 
 **Test.** `NewColumnsTest.aFrameOfTheTableItselfAddsAColumn`.
 
-**Cost.** Any `MERGE` now takes a frame of its target that is older than a column. The frame lacks that column. After `ADD JAR`, it fails as before.
-`LateJarTest` shows that in a session without the extension, and is expected to fail.
+**Cost.** Any `MERGE` now takes a frame of its target that is older than a column. The frame lacks that column.

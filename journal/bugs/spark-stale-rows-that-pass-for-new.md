@@ -1,7 +1,7 @@
 # Some stale Spark rows still pass for new ones
 
-Open. A fix of the sixth case was undone, and none is possible for the other seven. What is left of [rows that lose their origin](spark-rows-that-lose-their-origin.md)
-and of [appends from a checkpoint](spark-append-forgets-what-a-checkpoint-read.md). Near E4 and E3.
+Fixed by [the transaction rule](../spark-transactions.md) for cases 2 to 8, whose twins are refused until they say `readVersion = none`. Case 1 is two transactions, and is guarded by
+a stated `readVersion`. `StaleRowsTest` has all eight. Near E4 and E3. What follows is how things stood before there was such a way out.
 
 **Found by** the authors of the guard, by reading.
 

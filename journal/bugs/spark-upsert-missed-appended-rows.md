@@ -20,3 +20,5 @@ from, and also searches subqueries and the source for `NOT`, anti joins and `EXC
 
 **Cost.** After others' appends, `conflict` for a `MERGE` from an earlier read with both `BY SOURCE` and `INSERT`, and for a source or subquery
 that subtracts an earlier read from the table.
+
+**Since then.** The guard and some of these tests were replaced by [the transaction rule](../spark-transactions.md).

@@ -1,0 +1,103 @@
+# Spark's transaction rule
+
+## The problem
+
+A Spark program can read a table in one action and write it in the next, through a checkpoint, an RDD or a collected list. Release 307fced9 guessed from the
+statement's spelling whether it asked for the rows that such a read lacked. It then refused it, or ran it on the older version. Each wider guess stopped ordinary
+jobs and still [missed spellings](bugs/spark-absence-by-an-outer-join.md), and running on the older version
+[skipped matching rows](bugs/spark-guessed-absence-skipped-rows.md): `v <> (lookup)` is parsed as a `NOT`, and passed for absence.
+
+The table always has hundreds of appenders, so a rule by which any append stops a statement means that the statement never runs.
+
+## Options for a checkpoint or an RDD
+
+Only the last was built here.
+
+| Option | Why not, or why |
+| --- | --- |
+| Plain values, as in Delta Lake and Iceberg | Loses rows in a2, a3 and a7 below, and doubles one in a6. Users of 307fced9 are protected in three of those |
+| More spellings | Tried twice. `id > (SELECT max(id) FROM kept)` must spare an append and `v >= (SELECT avg(v) FROM kept)` need not, with the same plan |
+| Serializable from the checkpoint, but for plain upserts | Right, but a `DELETE` of checkpointed keys never succeeds beside appenders, and a9 stays refused |
+| Judge by what the statement did | Chosen. If it rewrites no file that came after the checkpoint, then it and its read fit before those appends, and nothing needs to be known of its words |
+
+Spark has by then narrowed the rewrite to the files that hold a match. So the check is two plans, at the old version and at the present one, over those files'
+groups. Packing and other moves count too, or a packed append would pass for an old file. The check is needed only if the history shows a change.
+
+An overwrite still removes the files of its checkpoint's version. That is the one version on which it runs, and the only way to rewrite a busy table from itself.
+
+An upsert is let through to appended rows only if its source holds one version. With two, `t ANTI JOIN kept` can mark as deleted all that came later.
+The twin that merely copies those rows has the same plan, and needs `readVersion = none`.
+
+An append has no files to judge by. If its rows met the table in a join, they may be keys that were found absent, so it is serializable from that read. A plain copy
+of the table's rows is not. The job's own deletes never stop it, and after them neither do others' appends: the rows may be their only copy.
+
+## Collected rows
+
+Nothing ties a list to its read, so a guard can only suspect. What changed, and what each change costs:
+
+| Was lost or doubled | Now | The harmless twin that is refused |
+| --- | --- | --- |
+| An old list, after the table was read again | A repeated read ends the old one only after a write or a refusal | A job that polls, and then overwrites from the newest list. Its retry passes |
+| The application's own append, by an overwrite | Its inserts count until it repeats the read | Collect, insert, overwrite with other rows |
+| An append, by `NOT IN` over a list | The check of rewritten files, as for a checkpoint | A list from elsewhere that matches an appended row |
+| A deleted row, brought back by a `MERGE` that only inserts | Checked as any `MERGE` | A list of required keys, after another's delete |
+| A key that was found absent, appended after another's merge | The next plain append is checked against merges | An unrelated append. Checking every later one [stopped jobs for ever](bugs/spark-append-refused-on-suspicion.md) |
+
+One spelling remains: `NOT IN` with literals, on a column that the program has collected (a4). To judge all literals by their effect would refuse
+`SELECT` and then `DELETE … WHERE customer = 5` whenever that customer has a new row. To judge none loses a4's row. It only ever leads to a `conflict`.
+
+Still unguarded without a `readVersion`: a list that is kept past a write and a repeated read; the application's own updates and deletes; a plain append of a collected key
+that a plain append has added meanwhile. Each is the normal course of a loop.
+
+## How a statement states things
+
+Spark 4.1 parses `WITH (…)` on `INSERT` alone, and `mergeInto` has no options. So there are session settings too. That for the version names its table, since a
+number that reached another table would lift its guards. A misspelt setting is refused, for the same reason. A stated version covers the files that the statement reads
+or replaces, not the whole table, so that an old partition can be backfilled beside appenders.
+
+## The matrix
+
+Nineteen PySpark 4.1 programs beside another process, one run each. The table starts with the keys 1, 2 and 3. The other adds 9 or deletes 2. The first three columns are from
+an earlier run, on Delta Lake 4.4.1 and Iceberg 1.12. "Lost" means that the other's change is gone, and "twice" that 9 has two rows.
+
+| Program | Delta | Iceberg | 307fced9 | Default | `serializable` |
+| --- | --- | --- | --- | --- | --- |
+| a1 Copy to files; append; overwrite from them | lost | lost | lost | lost | lost |
+| a2 Checkpoint; append; overwrite from it | lost | lost | kept | kept | conflict |
+| a3 Checkpoint; append; `NOT MATCHED BY SOURCE` | lost | lost | kept | conflict | conflict |
+| a4 Collect; append; `DELETE … NOT IN` | lost | lost | lost | conflict | conflict |
+| a5 Collect; delete; insert-only `MERGE` | lost | lost | lost | conflict | conflict |
+| a6 Checkpoint an absent key; merge of it; append | twice | twice | conflict | conflict | conflict |
+| a7 Checkpoint; append; delete by a counted union | lost | lost | lost | conflict | conflict |
+| a8 Collect; append; overwrite with unrelated rows | runs | runs | refused | refused | refused |
+| a9 Checkpoint; append; `MERGE` of changed rows | runs | runs | refused | runs | refused |
+| b1 Upsert of 9, while 9 is appended | conflict | conflict | twice | twice | conflict |
+| b2 The same, while 9 is merged | conflict | conflict | conflict | conflict | conflict |
+| b3 `INSERT … NOT EXISTS`, while 9 is merged | conflict | twice | conflict | conflict | conflict |
+| b4 The same, while 9 is appended | conflict | twice | twice | twice | conflict |
+| b5 Overwrite from itself, beside an append | conflict | lost | kept | kept | conflict |
+| b6 Overwrite with new rows, beside an append | conflict | replaced | kept | kept | conflict |
+| b7 Overwrite from itself, beside a delete | conflict | lost | conflict | conflict | conflict |
+| b8 Insert-only `MERGE`, while 9 is merged | conflict | twice | conflict | conflict | conflict |
+| c1 Lazy frame; append; overwrite | kept | kept | kept | kept | kept |
+| c2 Cached frame; append; overwrite | lost | kept | kept | kept | kept |
+
+a1 is two transactions, and gets `conflict` if it states its `readVersion`. In b1 and b4 the append counts as coming afterwards, which would also leave 9 twice.
+
+## The old tests
+
+| Tests | Under the rule |
+| --- | --- |
+| Those that expected `conflict`, in `AbsenceTest`, `OneVersionTest`, `BatchUpsertsTest` and `UntracedRowsTest` | Hold. One `MERGE` needed `DISTINCT`, since it now runs before it is judged |
+| Those that ran on the checkpoint's version | Expect `conflict`, and that nothing is committed |
+| Those that matched an appended row from a checkpoint, and the twins of `TwinJobsTest` but the first | Expect `conflict`, and then the old result with `readVersion = none` |
+| The expected failures | Pass, in `StaleRowsTest`, `AbsenceTest` and `AppendedMatchesTest`. The copy in files states its version, and the upsert of the rows between two versions says `none` |
+| An append after `explain()` and another's merge | Replaced: a read guards the next append only, and not against appends or deletes |
+| Two overwrites after a collect and the job's own insert | One reads again first, and one no longer collects |
+
+## Costs
+
+- A file that shares its group with a matching one is rewritten too, so an unrelated append stops a statement about once in a million for each pair of a matching and an appended file.
+- Where Spark cannot narrow a rewrite, as with `NOT MATCHED BY SOURCE`, any append that its condition does not rule out stops it.
+- The check comes after the tasks, so a refused statement has done its work.
+- The guard on collected rows keeps most of its machinery, about 900 lines. The spellings took 550 with them.
