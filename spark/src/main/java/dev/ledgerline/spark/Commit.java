@@ -66,7 +66,7 @@ record Commit(
         }
         if (result.skipped()) {
             LOG.warn(
-                    "Skipped batch {} of {}: at version {}, the table {} has that batch or a later one already.",
+                    "Skipped batch {} of {}: at version {}, the table {} has that batch already.",
                     options.epoch(),
                     options.app(),
                     result.version(),

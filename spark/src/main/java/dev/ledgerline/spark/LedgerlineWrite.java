@@ -158,10 +158,11 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
 
         @Override
         public void commit(long epoch, WriterCommitMessage[] results) {
+            MicroBatch batch = MicroBatch.of(info.queryId(), epoch);
             triedEpoch = epoch;
-            // A streaming query keeps its id in its checkpoint, across restarts.
-            new Commit(table.ref(), effect.get(), Handle.among(results), folder)
-                    .apply(CommitOptions.NONE.withEpoch("spark-" + info.queryId(), epoch));
+            if (!new Commit(table.ref(), effect.get(), Handle.among(results), folder).apply(batch.options())) {
+                batch.requireInOrder(table.ref());
+            }
         }
 
         @Override
