@@ -14,7 +14,6 @@ import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TField;
 import shaded.parquet.org.apache.thrift.protocol.TList;
 import shaded.parquet.org.apache.thrift.protocol.TProtocol;
-import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
 import shaded.parquet.org.apache.thrift.protocol.TStruct;
 import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
@@ -27,7 +26,6 @@ final class FooterEdit {
     private static final short METADATA = 5;
 
     // Thrift's own names for its types are not in Parquet's copy.
-    private static final byte STOP_TYPE = 0;
     private static final byte STRUCT_TYPE = 12;
     private static final byte LIST_TYPE = 15;
 
@@ -40,20 +38,18 @@ final class FooterEdit {
 
     FooterEdit(byte[] footer, Consumer<List<SchemaElement>> changeSchema) throws TException {
         this.footer = footer;
-        ByteArrayInputStream in = new ByteArrayInputStream(footer);
-        TProtocol thrift = new TCompactProtocol(new TIOStreamTransport(in));
-        thrift.readStructBegin();
-        for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
+        Thrift thrift = new Thrift(new ByteArrayInputStream(footer), footer.length, footer.length);
+        thrift.fields(field -> {
             switch (field.id) {
                 case SCHEMA -> read(thrift, SchemaElement::new, schema);
                 case METADATA -> read(thrift, KeyValue::new, metadata);
                 default -> {
-                    int start = footer.length - in.available();
-                    TProtocolUtil.skip(thrift, field.type);
-                    others.add(new Kept(field, start, footer.length - in.available()));
+                    int start = thrift.position();
+                    thrift.skip(field);
+                    others.add(new Kept(field, start, thrift.position()));
                 }
             }
-        }
+        });
         changeSchema.accept(schema);
     }
 
@@ -83,13 +79,12 @@ final class FooterEdit {
         }
     }
 
-    private static <T extends TBase<?, ?>> void read(TProtocol thrift, Supplier<T> empty, List<T> into)
-            throws TException {
-        for (int left = thrift.readListBegin().size; left > 0; left--) {
+    private static <T extends TBase<?, ?>> void read(Thrift thrift, Supplier<T> empty, List<T> into) throws TException {
+        thrift.elements(index -> {
             T element = empty.get();
             element.read(thrift);
             into.add(element);
-        }
+        });
     }
 
     private static void write(TProtocol thrift, short id, List<? extends TBase<?, ?>> elements) throws TException {

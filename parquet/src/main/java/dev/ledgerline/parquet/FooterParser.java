@@ -1,176 +1,218 @@
 package dev.ledgerline.parquet;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.ledgerline.api.LedgerlineException;
-import java.io.IOException;
+import java.io.ByteArrayInputStream;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TException;
-import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
-import shaded.parquet.org.apache.thrift.protocol.TField;
-import shaded.parquet.org.apache.thrift.protocol.TList;
-import shaded.parquet.org.apache.thrift.protocol.TProtocol;
-import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
-import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /**
- * Walks one footer by the field numbers of {@code parquet.thrift}, in bounded memory. Parquet's own reader would keep
- * every row group, and allocate whatever a damaged footer asks for.
+ * Walks one footer by the field numbers of {@code parquet.thrift}, and hands its chunks over one at a time. Parquet's own
+ * reader would keep every row group, and allocate whatever a damaged footer asks for.
  */
 final class FooterParser {
-    private static final int LONGEST_BOUND_BYTES = 1 << 20;
+    /** Holds most footers whole, so that they cost one request. */
+    private static final int FIRST_READ_BYTES = 16 << 10;
+
     private static final int LONGEST_KEPT_TEXT = 256;
-    private static final int LONGEST_ARROW_SCHEMA_BYTES = 1 << 20;
-    private static final int LONGEST_LIST = 1 << 20;
-    private static final int DEEPEST = 200;
-
-    /** Thrift's own name for it is not in Parquet's copy. */
-    private static final byte STOP_TYPE = 0;
-
-    static {
-        TProtocolUtil.setMaxSkipDepth(DEEPEST);
-    }
 
     private final String name;
-    private final InputStream in;
-    private final int length;
-    private final int schemaBytes;
-    private final TProtocol thrift;
-    private final List<SchemaElement> schema = new ArrayList<>();
-    private final Map<String, String> metadata = new HashMap<>();
-    private final Set<String> columns;
+    private final Limits limits;
+    private final Thrift thrift;
+    private final Predicate<String> columns;
     private final Consumer<StoredChunk> chunks;
+    private final List<SchemaElement> schema = new ArrayList<>();
+    private final Set<SchemaElement> unknownAnnotations = new HashSet<>();
+    private final Map<String, String> metadata = new HashMap<>();
 
-    /** The leaves of the wanted columns, by their place in a row group. */
-    private final Map<Integer, Leaf> wanted = new HashMap<>();
+    /** By their places in a row group. */
+    private final List<Leaf> leaves = new ArrayList<>();
 
-    /** The path of each leaf outside lists and maps, by its place. Readers skip row groups by no other. */
-    private final Map<Integer, List<String>> filterable = new HashMap<>();
-
-    /** The places of those with a chunk that is said to hold only nulls. */
+    /** The places of the leaves with a chunk that is said to hold only nulls. */
     private final BitSet ofNulls = new BitSet();
 
-    /** The places of the leaves of texts and bytes. Arrow reads no others as dictionaries. */
-    private final BitSet ofBytes = new BitSet();
+    /** The places of those where such a chunk has bounds all the same. */
+    private final BitSet boundedNulls = new BitSet();
 
-    private final Set<String> boundedNulls = new HashSet<>();
-    private final List<String> path = new ArrayList<>();
-    private List<List<String>> nullDictionaries = List.of();
+    private String createdBy = "";
+    private long records = -1;
+    private long rowsInGroups;
     private boolean hasBounds;
-    private int leaves;
+    private boolean hasOnlyDeprecatedBounds;
+    private boolean hasColumnOrders;
+    private @Nullable String obstacle;
 
-    private record Leaf(StoredScalar scalar, int levels, int definedLevel) {}
-
-    private FooterParser(
-            String name, InputStream in, int schemaBytes, Set<String> columns, Consumer<StoredChunk> chunks)
-            throws IOException, TException {
-        this.columns = columns;
-        this.chunks = chunks;
-        this.name = name;
-        this.in = in;
-        this.schemaBytes = schemaBytes;
-        length = in.available();
-        thrift = new TCompactProtocol(
-                new TIOStreamTransport(in), Math.min(length, LONGEST_BOUND_BYTES), Math.min(length, LONGEST_LIST));
+    /**
+     * Bounds the memory.
+     *
+     * @param schemaBytes a longer schema is refused
+     * @param valueBytes of a bound, or of the schema that a writer has left in the metadata
+     */
+    record Limits(int schemaBytes, int valueBytes) {
+        static final Limits NONE = new Limits(Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
-    /** @param in knows exactly how much it has {@code available} */
-    static StoredFooter parse(
-            String name, InputStream in, int schemaBytes, Set<String> columns, Consumer<StoredChunk> chunks)
+    /** @param scalar null unless its chunks are wanted */
+    private record Leaf(
+            List<String> path,
+            Type type,
+            int levels,
+            int definedLevel,
+            @Nullable StoredScalar scalar) {
+        /** Readers skip row groups by no leaf in a list or a map. */
+        boolean isFilterable() {
+            return levels == 1;
+        }
+    }
+
+    private FooterParser(
+            String name, Limits limits, Thrift thrift, Predicate<String> columns, Consumer<StoredChunk> chunks) {
+        this.name = name;
+        this.limits = limits;
+        this.thrift = thrift;
+        this.columns = columns;
+        this.chunks = chunks;
+    }
+
+    /** @param columns chooses, by their names in the file, the columns whose chunks are handed over */
+    static FooterParser parse(FileBytes file, Limits limits, Predicate<String> columns, Consumer<StoredChunk> chunks)
             throws TException {
+        byte[] tail = file.tail(FIRST_READ_BYTES);
+        long start = Trailer.footerStart(tail, file.size());
+        if (start < 0) {
+            throw new TException("It does not end as a Parquet file does");
+        }
+        int length = (int) (file.size() - Trailer.BYTES - start);
+        int startInTail = tail.length - Trailer.BYTES - length;
+        InputStream in = startInTail >= 0
+                ? new ByteArrayInputStream(tail, startInTail, length)
+                : new RangeStream(file, start, length);
         try {
-            return new FooterParser(name, in, schemaBytes, columns, chunks).footer();
+            return new FooterParser(file.name(), limits, new Thrift(in, length, limits.valueBytes), columns, chunks)
+                    .walk();
         } catch (LedgerlineException e) {
             throw e;
-        } catch (IOException | RuntimeException unchecked) {
+        } catch (RuntimeException unchecked) {
             // Thrift does not check every length that it reads.
             throw new TException(unchecked);
         }
     }
 
-    private StoredFooter footer() throws IOException, TException {
-        long records = -1;
-        String createdBy = "";
-        thrift.readStructBegin();
-        for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
+    /** For those who judge how other engines read the file. They know when the deprecated bounds can be used. */
+    StoredFooter footer() {
+        Set<String> doubted =
+                filterable(doubtedNulls()).map(leaf -> leaf.path.get(0)).collect(Collectors.toSet());
+        return new StoredFooter(schema, records, Origin.of(createdBy, metadata, false), doubted, nullDictionaries());
+    }
+
+    /** For those who read the file with DuckDB. Without column orders, the meaning of bounds is undefined. */
+    ParquetFile.Layout layout() {
+        Origin origin = Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds || !hasColumnOrders);
+        boolean doubtsNulls = !doubtedNulls().isEmpty() && !origin.hasReliableStatistics();
+        return new ParquetFile.Layout(
+                schema, origin, doubtsNulls, Meaning.notedIn(metadata), unknownAnnotations, obstacle);
+    }
+
+    /** Some writers state another total. */
+    long rowsInGroups() {
+        return rowsInGroups;
+    }
+
+    private BitSet doubtedNulls() {
+        return !hasBounds && Origin.miscountsNulls(createdBy) ? ofNulls : boundedNulls;
+    }
+
+    /** Arrow reads only texts and bytes as dictionaries. Under a schema that is too long to hold, any may be one. */
+    private List<List<String>> nullDictionaries() {
+        String arrow = metadata.get(ArrowSchema.KEY);
+        List<List<String>> paths = filterable(ofNulls)
+                .filter(leaf -> leaf.type == Type.BYTE_ARRAY)
+                .map(Leaf::path)
+                .toList();
+        if (arrow == null || paths.isEmpty()) {
+            return List.of();
+        }
+        return arrow.length() < limits.valueBytes
+                ? ArrowSchema.dictionariesAmong(paths, arrow.getBytes(US_ASCII))
+                : paths;
+    }
+
+    private Stream<Leaf> filterable(BitSet places) {
+        return places.stream().mapToObj(leaves::get).filter(Leaf::isFilterable);
+    }
+
+    private FooterParser walk() throws TException {
+        thrift.fields(field -> {
+            hasColumnOrders |= field.id == 7;
             switch (field.id) {
                 case 2 -> {
                     thrift.readListBegin();
-                    node(0, false, 0, 0);
+                    children(element(), List.of(), 0, 0);
                 }
                 case 3 -> records = thrift.readI64();
-                case 4 -> {
-                    for (int left = thrift.readListBegin().size; left > 0; left--) {
-                        rowGroup();
-                    }
-                }
-                case 5 -> {
-                    for (int left = thrift.readListBegin().size; left > 0; left--) {
-                        keyValue();
-                    }
-                }
-                case 6 -> createdBy = startOfText();
-                default -> TProtocolUtil.skip(thrift, field.type);
+                case 4 -> thrift.elements(index -> rowGroup());
+                case 5 -> thrift.elements(index -> keyValue());
+                case 6 -> createdBy = thrift.startOfText(LONGEST_KEPT_TEXT);
+                default -> thrift.skip(field);
             }
-        }
+        });
         if (schema.isEmpty() || records < 0) {
-            throw new TException("The footer lacks its schema or its number of rows.");
+            throw new TException("The footer lacks its schema or its number of rows");
         }
-        Set<String> doubted = !hasBounds && Origin.miscountsNulls(createdBy)
-                ? ofNulls.stream().mapToObj(this::columnAt).collect(Collectors.toSet())
-                : boundedNulls;
-        // Engines know for themselves when the deprecated bounds can be used.
-        return new StoredFooter(schema, records, Origin.of(createdBy, metadata, false), doubted, nullDictionaries);
+        return this;
     }
 
-    private String columnAt(int place) {
-        return Objects.requireNonNull(filterable.get(place)).get(0);
+    private void children(SchemaElement parent, List<String> parentPath, int levelsAbove, int definedAbove)
+            throws TException {
+        if (parentPath.size() >= Thrift.DEEPEST) {
+            throw new TException("The schema is nested too deeply");
+        }
+        for (int left = parent.getNum_children(); left > 0; left--) {
+            SchemaElement element = element();
+            List<String> path = new ArrayList<>(parentPath);
+            path.add(element.getName());
+            int levels = Math.max(levelsAbove, levelsOf(element));
+            int defined = definedAbove + Math.min(1, levelsOf(element));
+            if (element.isSetType() && element.getNum_children() == 0) {
+                StoredScalar scalar = columns.test(path.get(0)) ? StoredScalar.of(element) : null;
+                leaves.add(new Leaf(List.copyOf(path), element.getType(), levels, defined, scalar));
+            }
+            children(element, path, levels, defined);
+        }
     }
 
-    private void node(int depth, boolean inWantedColumn, int levelsAbove, int definedAbove)
-            throws IOException, TException {
-        if (depth > DEEPEST) {
-            throw new TException("The schema is nested too deeply.");
-        }
-        if (length - in.available() > schemaBytes) {
-            throw LedgerlineException.tooLarge(name + " has a Parquet schema of over " + (schemaBytes >> 10)
-                    + " KiB, which cannot be checked here." + " Read this table with Ledgerline's Spark connector.");
+    private SchemaElement element() throws TException {
+        if (thrift.position() > limits.schemaBytes) {
+            throw LedgerlineException.tooLarge(name + " has a Parquet schema of over " + (limits.schemaBytes >> 10)
+                    + " KiB, which cannot be checked here. Read this table with Ledgerline's Spark connector.");
         }
         SchemaElement element = new SchemaElement();
         element.read(thrift);
+        if (element.isSetLogicalType() && !element.getLogicalType().isSet()) {
+            // One that is newer than this reader can be neither compared nor written.
+            element.unsetLogicalType();
+            unknownAnnotations.add(element);
+        }
         schema.add(element);
-        boolean isWanted = inWantedColumn || (depth == 1 && columns.contains(element.getName()));
-        int levels = depth == 0 ? 0 : Math.max(levelsAbove, levelsOf(element));
-        int defined = depth == 0 ? 0 : definedAbove + Math.min(1, levelsOf(element));
-        path.add(element.getName());
-        if (element.isSetType() && element.getNum_children() == 0) {
-            if (levels == 1) {
-                filterable.put(leaves, List.copyOf(path.subList(1, path.size())));
-                ofBytes.set(leaves, element.getType() == Type.BYTE_ARRAY);
-            }
-            if (isWanted) {
-                wanted.put(leaves, new Leaf(StoredScalar.of(element), levels, defined));
-            }
-            leaves++;
-        }
-        for (int left = element.getNum_children(); left > 0; left--) {
-            node(depth + 1, isWanted, levels, defined);
-        }
-        path.remove(depth);
+        return element;
     }
 
     private static int levelsOf(SchemaElement element) {
@@ -179,107 +221,61 @@ final class FooterParser {
     }
 
     private void rowGroup() throws TException {
-        thrift.readStructBegin();
-        for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
-            if (field.id != 1) {
-                TProtocolUtil.skip(thrift, field.type);
-                continue;
-            }
-            TList list = thrift.readListBegin();
-            for (int place = 0; place < list.size; place++) {
-                if (wanted.containsKey(place) || filterable.containsKey(place)) {
-                    columnChunk(place);
-                } else {
-                    TProtocolUtil.skip(thrift, list.elemType);
-                }
-            }
-        }
-        thrift.readStructEnd();
-    }
-
-    /** The generated reader would insist on fields that some writers leave out. */
-    private void columnChunk(int place) throws TException {
-        thrift.readStructBegin();
-        for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
-            if (field.id != 3) {
-                TProtocolUtil.skip(thrift, field.type);
-                continue;
-            }
-            Leaf leaf = wanted.get(place);
-            ColumnMetaData chunk = new ColumnMetaData();
-            if (leaf == null) {
-                readCounts(chunk);
-            } else {
-                chunk.read(thrift);
-                chunks.accept(new StoredChunk(leaf.scalar, leaf.levels, leaf.definedLevel, chunk));
-            }
-            hasBounds |= StoredChunk.hasBounds(chunk);
-            if (filterable.containsKey(place) && StoredChunk.countsOnlyNulls(chunk)) {
-                ofNulls.set(place);
-                if (StoredChunk.hasBounds(chunk)) {
-                    boundedNulls.add(columnAt(place));
-                }
-            }
-        }
-        thrift.readStructEnd();
-    }
-
-    private void readCounts(ColumnMetaData chunk) throws TException {
-        thrift.readStructBegin();
-        for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
-            if (field.id == 5) {
-                chunk.setNum_values(thrift.readI64());
-            } else if (field.id == 12) {
-                chunk.setStatistics(new Statistics()).getStatistics().read(thrift);
-            } else {
-                TProtocolUtil.skip(thrift, field.type);
-            }
-        }
-        thrift.readStructEnd();
-    }
-
-    private void keyValue() throws IOException, TException {
-        String key = "";
-        String value = "";
-        thrift.readStructBegin();
-        for (TField field = thrift.readFieldBegin(); field.type != STOP_TYPE; field = thrift.readFieldBegin()) {
+        thrift.fields(field -> {
             switch (field.id) {
-                case 1 -> key = startOfText();
-                case 2 -> {
-                    if (key.equals(ArrowSchema.KEY) && ofNulls.intersects(ofBytes)) {
-                        findNullDictionaries();
-                    } else {
-                        value = startOfText();
-                    }
-                }
-                default -> TProtocolUtil.skip(thrift, field.type);
+                case 1 -> thrift.elements(place -> chunk(place, new ChunkParser(thrift)));
+                case 3 -> rowsInGroups += thrift.readI64();
+                default -> thrift.skip(field);
+            }
+        });
+    }
+
+    private void chunk(int place, ChunkParser parsed) {
+        if (place >= leaves.size()) {
+            return;
+        }
+        Leaf leaf = leaves.get(place);
+        ColumnMetaData chunk = parsed.chunk();
+        Statistics statistics = chunk.getStatistics();
+        hasBounds |= StoredChunk.hasBounds(chunk);
+        hasOnlyDeprecatedBounds |=
+                statistics != null && (statistics.isSetMin() || statistics.isSetMax()) && !statistics.isSetMin_value();
+        if (StoredChunk.countsOnlyNulls(chunk)) {
+            ofNulls.set(place);
+            if (StoredChunk.hasBounds(chunk)) {
+                boundedNulls.set(place);
             }
         }
-        thrift.readStructEnd();
-        if (Origin.KEYS.contains(key)) {
-            metadata.put(key, value);
+        if (obstacle == null && parsed.obstacle() != null) {
+            obstacle = "the column '%s' has %s, which cannot be read for its type."
+                    .formatted(leaf.path.get(0), parsed.obstacle());
+        }
+        if (leaf.scalar != null) {
+            chunk.setType(leaf.type).setPath_in_schema(leaf.path);
+            chunks.accept(new StoredChunk(leaf.scalar, leaf.levels, leaf.definedLevel, chunk, parsed.nans()));
         }
     }
 
-    /** Under a schema that is too long to hold, any of them may be one. */
-    private void findNullDictionaries() throws IOException, TException {
-        List<List<String>> paths =
-                ofNulls.stream().filter(ofBytes::get).mapToObj(filterable::get).toList();
-        byte[] arrow = startOfBytes(LONGEST_ARROW_SCHEMA_BYTES);
-        nullDictionaries =
-                arrow.length < LONGEST_ARROW_SCHEMA_BYTES ? ArrowSchema.dictionariesAmong(paths, arrow) : paths;
+    private void keyValue() throws TException {
+        String[] entry = {"", ""};
+        thrift.fields(field -> {
+            switch (field.id) {
+                case 1 -> entry[0] = thrift.startOfText(LONGEST_KEPT_TEXT);
+                case 2 -> entry[1] = thrift.startOfText(keptBytesOf(entry[0]));
+                default -> thrift.skip(field);
+            }
+        });
+        if (keptBytesOf(entry[0]) > 0) {
+            metadata.put(entry[0], entry[1]);
+        }
     }
 
-    private String startOfText() throws IOException, TException {
-        return new String(startOfBytes(LONGEST_KEPT_TEXT), StandardCharsets.UTF_8);
-    }
-
-    /** A text may hold a writer's whole schema. Its length is stored like an integer, but without the zigzag. */
-    private byte[] startOfBytes(int longest) throws IOException, TException {
-        int zigzagged = thrift.readI32();
-        int bytes = (zigzagged << 1) ^ (zigzagged >> 31);
-        byte[] start = in.readNBytes(Math.min(bytes, longest));
-        in.skipNBytes((long) bytes - start.length);
-        return start;
+    /** A reader with limits needs a writer's schema only to find {@link #nullDictionaries}. */
+    private int keptBytesOf(String key) {
+        boolean isArrow = key.equals(ArrowSchema.KEY);
+        if (limits.equals(Limits.NONE) ? isArrow || key.equals(SparkSchema.KEY) : isArrow && !ofNulls.isEmpty()) {
+            return limits.valueBytes;
+        }
+        return Origin.KEYS.contains(key) ? LONGEST_KEPT_TEXT : 0;
     }
 }

@@ -101,10 +101,7 @@ public record Pages(MemoryBudget memory, Use use, Store store, String name, Sema
     }
 
     private InputStream open(ColumnMetaData column) {
-        long start = column.getDictionary_page_offset() > 0
-                ? Math.min(column.getDictionary_page_offset(), column.getData_page_offset())
-                : column.getData_page_offset();
-        return new FooterStream(store, name, start, Math.toIntExact(column.getTotal_compressed_size()));
+        return StoredChunk.pagesIn(FileBytes.of(store, name, Long.MAX_VALUE), column);
     }
 
     private static Encoding encodingOf(PageHeader header) {

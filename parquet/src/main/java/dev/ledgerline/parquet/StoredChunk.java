@@ -7,6 +7,7 @@ import dev.ledgerline.core.run.DoubleVector;
 import dev.ledgerline.core.run.Int128Vector;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.Vector;
+import java.io.InputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -22,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param levels how many of the two kinds, of repetition and of definition, its pages have
  * @param definedLevel the definition level of a value that is not null
+ * @param nans negative if unknown
  */
-public record StoredChunk(StoredScalar leaf, int levels, int definedLevel, ColumnMetaData metadata) {
+public record StoredChunk(StoredScalar leaf, int levels, int definedLevel, ColumnMetaData metadata, long nans) {
     /** No writer cuts a bound shorter. */
     private static final int SHORTEST_CUT_BYTES = 16;
 
@@ -49,6 +51,13 @@ public record StoredChunk(StoredScalar leaf, int levels, int definedLevel, Colum
     static boolean hasBounds(ColumnMetaData chunk) {
         Statistics statistics = chunk.getStatistics();
         return statistics != null && (statistics.isSetMin_value() || statistics.isSetMax_value());
+    }
+
+    static InputStream pagesIn(FileBytes file, ColumnMetaData chunk) {
+        long start = chunk.getDictionary_page_offset() > 0
+                ? Math.min(chunk.getDictionary_page_offset(), chunk.getData_page_offset())
+                : chunk.getData_page_offset();
+        return new RangeStream(file, start, Math.toIntExact(chunk.getTotal_compressed_size()));
     }
 
     /** Orders the least value against a committed one. Empty if the footer has none of that kind. */
@@ -110,13 +119,18 @@ public record StoredChunk(StoredScalar leaf, int levels, int definedLevel, Colum
     }
 
     /** Negative if unknown. */
-    private long nulls() {
+    long nulls() {
         if (metadata.getNum_values() == 0) {
             return 0;
         }
         return metadata.isSetStatistics() && metadata.getStatistics().isSetNull_count()
                 ? metadata.getStatistics().getNull_count()
                 : -1;
+    }
+
+    /** Never a deprecated bound, which orders bytes as signed. */
+    byte @Nullable [] orderedBound(boolean isMaximum) {
+        return hasBounds(metadata) ? bound(isMaximum) : null;
     }
 
     private byte @Nullable [] bound(boolean isMaximum) {
@@ -155,7 +169,8 @@ public record StoredChunk(StoredScalar leaf, int levels, int definedLevel, Colum
     }
 
     /** As a table keeps it: a timestamp in microseconds, and a decimal without its point. */
-    private @Nullable BigInteger whole(byte[] bound) {
+    @Nullable
+    BigInteger whole(byte[] bound) {
         if (leaf.isDecimalInBytes()) {
             return bound.length == 0 ? null : new BigInteger(bound);
         }

@@ -2,10 +2,6 @@ package dev.ledgerline.parquet;
 
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
-import java.io.ByteArrayInputStream;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,11 +26,7 @@ public record StoredFooter(
     /** A limit on the schema for a process with little memory. */
     public static final int SMALL_SCHEMA_BYTES = 256 << 10;
 
-    /** Holds most footers whole, so that they cost one request. */
-    private static final int FIRST_READ_BYTES = 16 << 10;
-
-    private static final int TRAILER_BYTES = 8;
-    private static final ByteBuffer MAGIC = ByteBuffer.wrap("PAR1".getBytes(StandardCharsets.US_ASCII));
+    private static final int LONGEST_VALUE_BYTES = 1 << 20;
 
     /**
      * Null if the file is absent or is no Parquet, which every client finds out for itself.
@@ -65,25 +57,13 @@ public record StoredFooter(
 
     private static @Nullable StoredFooter endingAt(
             Store store, String name, long size, int schemaBytes, Set<String> columns, Consumer<StoredChunk> chunks) {
-        if (size < TRAILER_BYTES) {
+        if (size < Trailer.BYTES) {
             return null;
         }
         try {
-            byte[] tail = new byte[(int) Math.min(size, FIRST_READ_BYTES)];
-            store.read(name, size - tail.length, tail, 0, tail.length);
-            int end = tail.length - TRAILER_BYTES;
-            int length = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
-            if (!MAGIC.equals(ByteBuffer.wrap(tail, end + 4, 4)) || length < 0 || length > size - TRAILER_BYTES) {
-                return null;
-            }
-            return FooterParser.parse(
-                    name,
-                    length <= end
-                            ? new ByteArrayInputStream(tail, end - length, length)
-                            : new FooterStream(store, name, size - TRAILER_BYTES - length, length),
-                    schemaBytes,
-                    columns,
-                    chunks);
+            FooterParser.Limits limits = new FooterParser.Limits(schemaBytes, LONGEST_VALUE_BYTES);
+            return FooterParser.parse(FileBytes.of(store, name, size), limits, columns::contains, chunks)
+                    .footer();
         } catch (CorruptException | TException absentOrDamaged) {
             return null;
         }

@@ -18,7 +18,6 @@ import org.apache.parquet.format.SchemaElement;
 public final class StoredSchema {
     private final Iterator<SchemaElement> elements;
     private final List<StoredColumn> columns = new ArrayList<>();
-    private final List<Integer> fieldIds = new ArrayList<>();
     private final List<StoredScalar> leaves = new ArrayList<>();
     private final Set<String> withBareLists = new HashSet<>();
     private final Set<SchemaElement> unknown;
@@ -74,11 +73,6 @@ public final class StoredSchema {
                         .findFirst());
     }
 
-    /** The ids that the file gives its fields, each after those of the fields inside it. */
-    public List<Integer> fieldIds() {
-        return fieldIds;
-    }
-
     /** Whether a field in the column is repeated outside any list or map, as Protocol Buffers have it. */
     boolean hasBareList(StoredColumn column) {
         return withBareLists.contains(column.name());
@@ -108,9 +102,6 @@ public final class StoredSchema {
 
     private Field field(SchemaElement element) {
         DataType type = type(element);
-        if (element.isSetField_id() && element.getField_id() >= 0) {
-            fieldIds.add(element.getField_id());
-        }
         boolean repeated = element.getRepetition_type() == FieldRepetitionType.REPEATED;
         sawBareList |= repeated;
         return Field.of(element.getName(), repeated ? new DataType.Array(type, true) : type);

@@ -20,6 +20,12 @@ final class Trailer {
                 .array();
     }
 
+    /** The footer of a file that is known to be Parquet. */
+    static byte[] footerOf(FileBytes file) {
+        long start = footerStart(file.tail(BYTES), file.size());
+        return file.read(start, Math.toIntExact(file.size() - BYTES - start));
+    }
+
     /** Where the footer starts in a file of this size that ends with {@code tail}. Negative if it is no Parquet. */
     static long footerStart(byte[] tail, long size) {
         if (tail.length < BYTES) {

@@ -31,9 +31,9 @@ public final class WrittenFile {
     private static void finish(Path path, Consumer<List<SchemaElement>> changeSchema) {
         try (FileChannel channel = FileChannel.open(path, READ, WRITE)) {
             FileBytes file = FileBytes.of(channel, path.toString());
-            long bodyBytes = Trailer.footerStart(file.tail(Trailer.BYTES), file.size());
-            FooterEdit footer = new FooterEdit(
-                    file.read(bodyBytes, Math.toIntExact(file.size() - Trailer.BYTES - bodyBytes)), changeSchema);
+            byte[] written = Trailer.footerOf(file);
+            long bodyBytes = file.size() - Trailer.BYTES - written.length;
+            FooterEdit footer = new FooterEdit(written, changeSchema);
             int footerBytes = footer.with(Checksums.claim(0, 0)).length;
             ByteBuffer tail = ByteBuffer.wrap(
                     Checksums.tailFor(file, bodyBytes, footer.with(Checksums.claim(bodyBytes, footerBytes))));

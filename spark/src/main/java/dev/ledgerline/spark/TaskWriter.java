@@ -1,9 +1,11 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.parquet.ColumnLookup;
+import dev.ledgerline.parquet.FooterStatistics;
 import dev.ledgerline.parquet.PartitionPaths;
 import dev.ledgerline.parquet.WrittenFile;
 import java.io.IOException;
@@ -42,6 +44,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     private final TaskWriters settings;
     private final TableStore store;
     private final ColumnLookup columns;
+    private final FooterStatistics footers;
     private final StructType partitionSchema;
     private final UnsafeProjection partitionOf;
     /** Spark leaves the hidden columns that a rewrite has named at the end of its rows. */
@@ -64,7 +67,9 @@ final class TaskWriter implements DataWriter<InternalRow> {
     TaskWriter(TaskWriters settings) {
         StructType schema = settings.layout().schema();
         this.settings = settings;
-        this.columns = settings.columns();
+        TableDefinition table = settings.parsedDefinition();
+        this.columns = new ColumnLookup(table);
+        this.footers = FooterStatistics.ofSparksFiles(table);
         this.store = new TableStore(settings.table());
         this.partitionSchema = settings.layout().partitionSchema();
         List<Expression> keys = Stream.of(partitionSchema.fields())
@@ -113,7 +118,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
         WrittenFile.finish(local, columns);
         long size = Files.size(local);
         String path = PartitionPaths.newPath(partitionValues, UUID.randomUUID());
-        String stats = FooterStats.read(local, settings.layout().dataSchema());
+        String stats = footers.read(local, path).statistics().toJson();
         written.add(new DataFile(path, size, System.currentTimeMillis(), partitionValues, stats, true, null));
         waitingBytes += size;
         if (waitingBytes >= MOST_WAITING_BYTES || written.size() - stored == WriteNotes.PATHS_PER_NOTE) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.parquet.ColumnLookup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -29,7 +28,7 @@ import scala.jdk.javaapi.CollectionConverters;
 /**
  * Carries to executors what they need to write a table's files with Spark's own Parquet writer.
  *
- * @param definition as JSON, for its field ids
+ * @param definition as JSON
  */
 record TaskWriters(
         TableRef table,
@@ -80,8 +79,8 @@ record TaskWriters(
         return new TaskWriter(this);
     }
 
-    ColumnLookup columns() {
-        return new ColumnLookup(Json.readRequest(definition.getBytes(UTF_8), TableDefinition.class));
+    TableDefinition parsedDefinition() {
+        return Json.readRequest(definition.getBytes(UTF_8), TableDefinition.class);
     }
 
     OutputWriter open(Path local) {

@@ -11,7 +11,6 @@ import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
-import dev.ledgerline.rows.data.FileStatistics;
 import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.NewFiles;
@@ -79,7 +78,7 @@ public final class Append {
             stored.keep();
             return new AppendReport(
                     version,
-                    FileStatistics.rowsOf(entries),
+                    LocalFile.rowsOf(entries),
                     entries.size(),
                     existing == null ? definition : null,
                     source.absences().byColumn(),
@@ -120,7 +119,7 @@ public final class Append {
                     ? AppendReport.repeatedAt(result.version())
                     : new AppendReport(
                             result.version(),
-                            FileStatistics.rowsOf(entries),
+                            LocalFile.rowsOf(entries),
                             entries.size(),
                             null,
                             absences.byColumn(),

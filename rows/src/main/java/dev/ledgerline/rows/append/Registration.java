@@ -8,12 +8,14 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.FileColumn;
+import dev.ledgerline.parquet.FileStatistics;
+import dev.ledgerline.parquet.FooterStatistics;
+import dev.ledgerline.parquet.FooterStatistics.Described;
 import dev.ledgerline.parquet.HiveFolders;
+import dev.ledgerline.parquet.ParquetFile;
 import dev.ledgerline.parquet.StoredColumn;
 import dev.ledgerline.parquet.StoredSchema;
 import dev.ledgerline.rows.data.FileScan;
-import dev.ledgerline.rows.data.FileStatistics;
-import dev.ledgerline.rows.data.Footer;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.RowStatistics;
 import dev.ledgerline.rows.data.StoredPartitions;
@@ -59,8 +61,10 @@ final class Registration {
         List<DataFile> entries = new ArrayList<>();
         for (List<DataFile> some : TableFolder.batches(files)) {
             List<LocalFile> batch = folder.fetch(some, engine.scratch());
-            List<Footer> footers = Footer.read(table, LocalFile.paths(batch), LocalFile.locations(batch));
-            for (ParquetGroup group : Footer.group(engine, footers, FileScan.REMEDY)) {
+            List<Described> footers =
+                    FooterStatistics.of(table).read(LocalFile.paths(batch), LocalFile.locations(batch));
+            List<ParquetFile> opened = footers.stream().map(Described::file).toList();
+            for (ParquetGroup group : ParquetGroup.of(engine, opened, FileScan.REMEDY)) {
                 entries.addAll(describe(group, batch, footers));
             }
             folder.release(batch);
@@ -92,7 +96,7 @@ final class Registration {
         }
     }
 
-    private List<DataFile> describe(ParquetGroup group, List<LocalFile> batch, List<Footer> footers) {
+    private List<DataFile> describe(ParquetGroup group, List<LocalFile> batch, List<Described> footers) {
         String first = batch.get(group.positions().get(0)).entry().path();
         List<Field> present = columnsOf(group.asInput(heedsMeanings).schema(), first);
         // Iceberg's readers go by a file's ids if it has any, whatever its columns are named.
@@ -112,7 +116,7 @@ final class Registration {
         List<Integer> positions = group.positions();
         return IntStream.range(0, positions.size())
                 .parallel()
-                .filter(i -> footers.get(positions.get(i)).rows() > 0)
+                .filter(i -> footers.get(positions.get(i)).file().rows() > 0)
                 .mapToObj(i -> {
                     int file = positions.get(i);
                     FileStatistics statistics =

@@ -8,6 +8,8 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.parquet.ColumnLookup;
+import dev.ledgerline.parquet.FooterStatistics;
+import dev.ledgerline.parquet.FooterStatistics.Described;
 import dev.ledgerline.parquet.PartitionPaths;
 import dev.ledgerline.parquet.WrittenFile;
 import dev.ledgerline.rows.duck.Engine;
@@ -72,7 +74,7 @@ public final class FileWriter {
 
     /** Returns the files, unless they hold another number of rows. */
     public static List<LocalFile> requireRows(List<LocalFile> written, long expectedRows) {
-        long rows = FileStatistics.rowsOf(LocalFile.entries(written));
+        long rows = LocalFile.rowsOf(LocalFile.entries(written));
         if (rows != expectedRows) {
             throw new LedgerlineException(
                     ErrorCode.INTERNAL,
@@ -89,9 +91,11 @@ public final class FileWriter {
         }
         ColumnLookup columns = new ColumnLookup(table);
         paths.parallelStream().forEach(path -> WrittenFile.finish(path, columns));
-        List<Footer> footers =
-                Footer.read(table, paths, paths.stream().map(Path::toString).toList());
-        ParquetGroup alike = Footer.group(engine, footers, FileScan.REMEDY).get(0);
+        List<Described> footers = FooterStatistics.of(table)
+                .read(paths, paths.stream().map(Path::toString).toList());
+        ParquetGroup alike = ParquetGroup.of(
+                        engine, footers.stream().map(Described::file).toList(), FileScan.REMEDY)
+                .get(0);
         List<Map<String, @Nullable String>> partitions = StoredPartitions.read(engine, table.partitionColumns(), alike);
         long now = System.currentTimeMillis();
         List<LocalFile> files = new ArrayList<>();

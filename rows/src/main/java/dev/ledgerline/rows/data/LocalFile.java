@@ -1,9 +1,11 @@
 package dev.ledgerline.rows.data;
 
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.rows.parquet.ParquetFile;
+import dev.ledgerline.parquet.FileStatistics;
+import dev.ledgerline.parquet.ParquetFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A data file, and the place on this machine where DuckDB can open it.
@@ -17,6 +19,13 @@ public record LocalFile(DataFile entry, Path path, String location) {
 
     public static List<DataFile> entries(List<LocalFile> files) {
         return files.stream().map(LocalFile::entry).toList();
+    }
+
+    /** The rows in files that this module has described. */
+    public static long rowsOf(List<DataFile> files) {
+        return files.stream()
+                .mapToLong(file -> FileStatistics.rowsIn(Objects.requireNonNull(file.stats())))
+                .sum();
     }
 
     static List<ParquetFile> open(List<LocalFile> files) {

@@ -9,6 +9,7 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.parquet.FileStatistics;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;

@@ -3,6 +3,7 @@ package dev.ledgerline.rows.parquet;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.parquet.Origin;
+import dev.ledgerline.parquet.ParquetFile;
 import dev.ledgerline.parquet.StoredColumn;
 import dev.ledgerline.parquet.StoredScalar;
 import dev.ledgerline.parquet.StoredSchema;
@@ -20,7 +21,6 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /** Parquet files of one layout, and the SQL that reads their values exactly. It belongs to one engine. */
@@ -55,7 +55,7 @@ public final class ParquetGroup {
                     ? new StoredSchema(layout.schema(), layout.meanings(), layout.unknownAnnotations())
                     : new StoredSchema(layout.schema());
         } catch (RuntimeException e) {
-            throw RawFooter.unreadable(files.get(0).name(), e);
+            throw ParquetFile.unreadable(files.get(0).name(), e);
         }
         conversions = new Conversions(engine, origin, this::fileName, remedy);
     }
@@ -139,12 +139,7 @@ public final class ParquetGroup {
      */
     public String source() {
         if (paths == null) {
-            ParquetFile.Layout layout = files.get(0).layout();
-            List<SchemaElement> amended = AmendedCopy.amend(layout.schema());
-            boolean copies = layout.needsCopy();
-            paths = engine.fileList(files.stream()
-                    .map(file -> copies ? AmendedCopy.of(file, amended, engine.scratch()) : file.path())
-                    .toList());
+            paths = engine.fileList(ParquetFile.readablePaths(files, engine.scratch()::newPath));
         }
         String columns = schema.columns().stream()
                 .filter(column -> isRead.test(column.name()))

@@ -15,7 +15,6 @@ import dev.ledgerline.client.MergeClient;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.data.FileScan;
-import dev.ledgerline.rows.data.FileStatistics;
 import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.TableFolder;
@@ -195,7 +194,7 @@ public final class Task {
                 tableId, readVersion, entries.stream().map(DataFile::path).toList());
         folder.publish(written);
         added.addAll(entries);
-        return FileStatistics.rowsOf(entries);
+        return LocalFile.rowsOf(entries);
     }
 
     private void handIn(int number) {

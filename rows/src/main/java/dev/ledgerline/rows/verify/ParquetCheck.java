@@ -8,6 +8,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.command.DataFileCheck;
 import dev.ledgerline.parquet.CheckedFile;
+import dev.ledgerline.parquet.PageChecksums;
 import dev.ledgerline.parquet.StoredColumn;
 import dev.ledgerline.parquet.StoredSchema;
 import dev.ledgerline.rows.data.FileScan;
@@ -17,7 +18,6 @@ import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Types;
 import dev.ledgerline.rows.parquet.ParquetGroup;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -143,11 +143,11 @@ public final class ParquetCheck implements DataFileCheck {
 
     private static Optional<String> damagedPageIn(LocalFile file) {
         try {
-            return PageChecksums.damagedColumn(file.path())
+            return PageChecksums.damagedColumn(file.path(), file.location())
                     .map(column ->
                             file.location() + ": a page of '" + column + "' does not match its checksum." + RESTORE);
-        } catch (IOException e) {
-            return Optional.of(file.location() + " cannot be read (" + e.getMessage() + ")." + RESTORE);
+        } catch (LedgerlineException e) {
+            return Optional.of(e.detail() + RESTORE);
         }
     }
 

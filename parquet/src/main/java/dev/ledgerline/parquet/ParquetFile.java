@@ -1,26 +1,29 @@
-package dev.ledgerline.rows.parquet;
+package dev.ledgerline.parquet;
 
-import dev.ledgerline.parquet.CheckedFile;
-import dev.ledgerline.parquet.Meaning;
-import dev.ledgerline.parquet.Origin;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
+import shaded.parquet.org.apache.thrift.TException;
 
 /**
  * A Parquet file on this machine.
  *
  * @param name what messages call it, since {@code path} may be a copy
  */
-public record ParquetFile(Path path, String name, Layout layout) {
+public record ParquetFile(Path path, String name, Layout layout, long rows) {
     /**
      * Equal for files that store the same columns in the same way. The schema is depth first, from its root.
      *
@@ -37,7 +40,7 @@ public record ParquetFile(Path path, String name, Layout layout) {
             Set<SchemaElement> unknownAnnotations,
             @Nullable String obstacle) {
         /** Equal for files that DuckDB can read some columns of together. It finds them by name, in any letter case. */
-        Object likeness(Predicate<String> isRead) {
+        public Object likeness(Predicate<String> isRead) {
             Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
             Set<List<SchemaElement>> columns = new HashSet<>();
             for (int start = 1, end = 1; start < schema.size(); start = end) {
@@ -67,14 +70,43 @@ public record ParquetFile(Path path, String name, Layout layout) {
         }
     }
 
+    /** Hands over the chunks of some columns too. */
+    static ParquetFile open(Path path, String name, Predicate<String> columns, Consumer<StoredChunk> chunks) {
+        return FileBytes.reading(path, name, file -> {
+            try {
+                FooterParser footer = FooterParser.parse(file, FooterParser.Limits.NONE, columns, chunks);
+                return new ParquetFile(path, name, footer.layout(), footer.rowsInGroups());
+            } catch (TException e) {
+                throw unreadable(name, e);
+            }
+        });
+    }
+
+    public static LedgerlineException unreadable(String name, Exception cause) {
+        return new LedgerlineException(
+                ErrorCode.BAD_REQUEST,
+                name + " cannot be read as Parquet (" + Objects.requireNonNullElse(cause.getMessage(), cause.toString())
+                        + "). Is it cut short?",
+                cause);
+    }
+
+    /** What DuckDB is to open for files of one layout: themselves, or copies at new paths that it does not misread. */
+    public static List<Path> readablePaths(List<ParquetFile> alike, Supplier<Path> scratch) {
+        boolean copies = alike.get(0).layout.needsCopy();
+        return alike.stream()
+                .map(file -> copies ? AmendedCopy.of(file, scratch.get()) : file.path)
+                .toList();
+    }
+
     /** Reads the footers on all cores, and keeps one layout for all the files that share it. */
     public static List<ParquetFile> open(List<Path> paths, List<String> names) {
         Map<Layout, Layout> layouts = new ConcurrentHashMap<>();
         return IntStream.range(0, paths.size())
                 .parallel()
                 .mapToObj(i -> {
-                    Layout layout = RawFooter.of(paths.get(i), names.get(i)).layout();
-                    return new ParquetFile(paths.get(i), names.get(i), layouts.computeIfAbsent(layout, first -> first));
+                    ParquetFile file = open(paths.get(i), names.get(i), column -> false, chunk -> {});
+                    return new ParquetFile(
+                            file.path, file.name, layouts.computeIfAbsent(file.layout, first -> first), file.rows);
                 })
                 .toList();
     }

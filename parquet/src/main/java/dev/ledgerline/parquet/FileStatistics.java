@@ -1,13 +1,11 @@
-package dev.ledgerline.rows.data;
+package dev.ledgerline.parquet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Leaf;
-import dev.ledgerline.client.DataFile;
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,18 +16,14 @@ public final class FileStatistics {
 
     private final ObjectNode json = JsonNodeFactory.instance.objectNode();
 
-    FileStatistics(long rows) {
+    public FileStatistics(long rows) {
         json.put("numRecords", rows);
     }
 
-    /** The rows in files whose statistics came from {@link #toJson}. */
-    public static long rowsOf(List<DataFile> files) {
-        long rows = 0;
-        for (DataFile file : files) {
-            Matcher count = ROWS.matcher(Objects.requireNonNull(file.stats()));
-            rows += count.lookingAt() ? Long.parseLong(count.group(1)) : 0;
-        }
-        return rows;
+    /** The rows of a file whose statistics came from {@link #toJson}. */
+    public static long rowsIn(String json) {
+        Matcher count = ROWS.matcher(json);
+        return count.lookingAt() ? Long.parseLong(count.group(1)) : 0;
     }
 
     public boolean rulesOutNulls(Field column) {
@@ -40,7 +34,7 @@ public final class FileStatistics {
         return json.toString();
     }
 
-    void put(Leaf leaf, @Nullable JsonNode minimum, @Nullable JsonNode maximum, @Nullable JsonNode nullCount) {
+    public void put(Leaf leaf, @Nullable JsonNode minimum, @Nullable JsonNode maximum, @Nullable JsonNode nullCount) {
         put("minValues", leaf, minimum);
         put("maxValues", leaf, maximum);
         put("nullCount", leaf, nullCount);

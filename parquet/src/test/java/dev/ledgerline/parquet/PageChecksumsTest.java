@@ -1,4 +1,4 @@
-package dev.ledgerline.rows.verify;
+package dev.ledgerline.parquet;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +19,7 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
@@ -30,8 +31,8 @@ class PageChecksumsTest {
 
     @Test
     void aChangedByteInALaterPageIsFound() throws IOException {
-        assertThat(PageChecksums.damagedColumn(withSecondPage("hello"))).isEmpty();
-        assertThat(PageChecksums.damagedColumn(withSecondPage("hfllo"))).contains("note");
+        assertThat(PageChecksums.damagedColumn(withSecondPage("hello"), "file")).isEmpty();
+        assertThat(PageChecksums.damagedColumn(withSecondPage("hfllo"), "file")).contains("note");
     }
 
     /** Both pages have the checksum of "hello". */
@@ -49,9 +50,11 @@ class PageChecksumsTest {
         }
         int footerStart = file.size();
         ColumnMetaData column = new ColumnMetaData(
-                Type.BYTE_ARRAY, List.of(), List.of("note"), CompressionCodec.UNCOMPRESSED, 2, 0, 0, 4);
+                Type.BYTE_ARRAY, List.of(), List.of("note"), CompressionCodec.UNCOMPRESSED, 2, 0, footerStart - 4, 4);
         RowGroup group = new RowGroup(List.of(new ColumnChunk(4).setMeta_data(column)), 0, 2);
-        Util.writeFileMetaData(new FileMetaData(1, List.of(), 2, List.of(group)), file);
+        List<SchemaElement> schema = List.of(
+                new SchemaElement("row").setNum_children(1), new SchemaElement("note").setType(Type.BYTE_ARRAY));
+        Util.writeFileMetaData(new FileMetaData(1, schema, 2, List.of(group)), file);
         file.write(ByteBuffer.allocate(4)
                 .putInt(Integer.reverseBytes(file.size() - footerStart))
                 .array());

@@ -1,4 +1,4 @@
-package dev.ledgerline.rows.data;
+package dev.ledgerline.parquet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
@@ -21,8 +21,6 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
-import org.apache.parquet.format.ConvertedType;
-import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class StoredBound {
     private StoredBound() {}
 
-    static @Nullable JsonNode of(@Nullable ByteBuffer bound, SchemaElement stored, DataType type) {
+    static @Nullable JsonNode of(StoredChunk chunk, boolean isMaximum, DataType type) {
+        byte[] bound = chunk.orderedBound(isMaximum);
         if (bound == null) {
             return null;
         }
-        ByteBuffer plain = bound.slice().order(ByteOrder.LITTLE_ENDIAN);
-        int bytes = plain.remaining();
-        return switch (stored.getType()) {
-            case BOOLEAN -> bytes == 1 ? BooleanNode.valueOf(plain.get() != 0) : null;
-            case INT32 -> bytes == Integer.BYTES ? whole(plain.getInt(), stored, type) : null;
-            case INT64 -> bytes == Long.BYTES ? whole(plain.getLong(), stored, type) : null;
+        ByteBuffer plain = ByteBuffer.wrap(bound).order(ByteOrder.LITTLE_ENDIAN);
+        int bytes = bound.length;
+        return switch (chunk.metadata().getType()) {
+            case BOOLEAN, INT32, INT64 -> whole(chunk.whole(bound), type);
             // JSON has no infinity, and a bound at one rules out next to nothing. A NaN is no bound.
             case FLOAT ->
                 bytes == Float.BYTES && Float.isFinite(plain.getFloat(0)) ? FloatNode.valueOf(plain.getFloat()) : null;
@@ -48,22 +45,28 @@ final class StoredBound {
                 bytes == Double.BYTES && Double.isFinite(plain.getDouble(0))
                         ? DoubleNode.valueOf(plain.getDouble())
                         : null;
-            case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> bytes(plain, type);
+            case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
+                type instanceof DataType.Decimal ? whole(chunk.whole(bound), type) : text(plain, type);
             // Writers order these in any way.
             case INT96 -> null;
         };
     }
 
-    private static @Nullable JsonNode whole(long value, SchemaElement stored, DataType type) {
-        if (type instanceof DataType.Decimal decimal) {
-            return DecimalNode.valueOf(BigDecimal.valueOf(value, decimal.scale()));
+    private static @Nullable JsonNode whole(@Nullable BigInteger number, DataType type) {
+        if (number == null) {
+            return null;
+        } else if (type instanceof DataType.Decimal decimal) {
+            return DecimalNode.valueOf(new BigDecimal(number, decimal.scale()));
+        } else if (type == Primitive.BOOLEAN) {
+            return BooleanNode.valueOf(number.signum() != 0);
         }
+        long value = number.longValue();
         if (type == Primitive.DATE && value == (int) value) {
             LocalDate date = LocalDate.ofEpochDay(value);
             return isPlain(date.getYear()) ? TextNode.valueOf(date.toString()) : null;
         }
         if (type == Primitive.TIMESTAMP || type == Primitive.TIMESTAMP_NTZ) {
-            LocalDateTime time = LocalDateTime.ofInstant(Instant.EPOCH.plus(value, unitOf(stored)), ZoneOffset.UTC);
+            LocalDateTime time = LocalDateTime.ofInstant(Instant.EPOCH.plus(value, ChronoUnit.MICROS), ZoneOffset.UTC);
             return isPlain(time.getYear())
                     ? TextNode.valueOf(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time))
                     : null;
@@ -71,25 +74,11 @@ final class StoredBound {
         return LongNode.valueOf(value);
     }
 
-    /** Files with nanoseconds are copied, never registered. */
-    private static ChronoUnit unitOf(SchemaElement stored) {
-        boolean hasUnit = stored.isSetLogicalType() && stored.getLogicalType().isSetTIMESTAMP();
-        boolean millis = hasUnit
-                ? stored.getLogicalType().getTIMESTAMP().getUnit().isSetMILLIS()
-                : stored.getConverted_type() == ConvertedType.TIMESTAMP_MILLIS;
-        return millis ? ChronoUnit.MILLIS : ChronoUnit.MICROS;
-    }
-
     private static boolean isPlain(int year) {
         return year >= 1 && year <= 9999;
     }
 
-    private static @Nullable JsonNode bytes(ByteBuffer plain, DataType type) {
-        if (type instanceof DataType.Decimal decimal && plain.hasRemaining()) {
-            byte[] bigEndian = new byte[plain.remaining()];
-            plain.get(bigEndian);
-            return DecimalNode.valueOf(new BigDecimal(new BigInteger(bigEndian), decimal.scale()));
-        }
+    private static @Nullable JsonNode text(ByteBuffer plain, DataType type) {
         try {
             return type == Primitive.STRING
                     ? TextNode.valueOf(

@@ -1,4 +1,4 @@
-package dev.ledgerline.rows.parquet;
+package dev.ledgerline.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,16 +20,17 @@ class FooterOrdersTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void boundsAreBelievedOnlyIfTheFooterStatesTheirOrder(boolean statesIt, @TempDir Path folder) throws IOException {
-        FileMetaData footer = new FileMetaData(1, List.of(), 0, List.of()).setCreated_by("parquet-mr version 1.15.2");
+        FileMetaData footer = new FileMetaData(1, List.of(new SchemaElement("row")), 0, List.of())
+                .setCreated_by("parquet-mr version 1.15.2");
         if (statesIt) {
             footer.setColumn_orders(List.of(ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
         }
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         Util.writeFileMetaData(footer, bytes);
-        bytes.write(RawFooter.trailer(bytes.size()));
+        bytes.write(Trailer.of(bytes.size()));
         Path file = Files.write(folder.resolve("file"), bytes.toByteArray());
 
-        assertThat(RawFooter.of(file, "file").layout().origin().hasReliableStatistics())
+        assertThat(ParquetFile.open(List.of(file)).get(0).layout().origin().hasReliableStatistics())
                 .isEqualTo(statesIt);
     }
 }

@@ -1,14 +1,12 @@
 package dev.ledgerline.parquet;
 
-import dev.ledgerline.core.store.Store;
 import java.io.InputStream;
 
-/** A footer or a column of any length, read from the store a chunk at a time. */
-final class FooterStream extends InputStream {
+/** A footer or a column of any length, read a chunk at a time. */
+final class RangeStream extends InputStream {
     private static final int CHUNK_BYTES = 256 << 10;
 
-    private final Store store;
-    private final String name;
+    private final FileBytes file;
     private final long start;
     private final int length;
     private final byte[] chunk;
@@ -16,9 +14,8 @@ final class FooterStream extends InputStream {
     private int chunkEnd;
     private int position;
 
-    FooterStream(Store store, String name, long start, int length) {
-        this.store = store;
-        this.name = name;
+    RangeStream(FileBytes file, long start, int length) {
+        this.file = file;
         this.start = start;
         this.length = length;
         chunk = new byte[Math.min(length, CHUNK_BYTES)];
@@ -55,7 +52,7 @@ final class FooterStream extends InputStream {
     private boolean fill() {
         if (position >= chunkEnd && position < length) {
             int bytes = Math.min(chunk.length, available());
-            store.read(name, start + position, chunk, 0, bytes);
+            file.ranges().read(start + position, chunk, 0, bytes);
             chunkStart = position;
             chunkEnd = position + bytes;
         }

@@ -1,60 +1,51 @@
-package dev.ledgerline.rows.data;
+package dev.ledgerline.parquet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
-import dev.ledgerline.rows.duck.Types;
-import dev.ledgerline.rows.parquet.RawFooter;
+import dev.ledgerline.api.schema.Leaf;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Objects;
-import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /** Combines one column's statistics over a file's row groups. What one group does not state, the file does not. */
 final class ColumnBounds {
     private final DataType type;
-    private final SchemaElement stored;
     private @Nullable JsonNode minimum;
     private @Nullable JsonNode maximum;
     private boolean hasValues;
+    private long values;
     private long nulls;
     private boolean nullsKnown = true;
 
-    ColumnBounds(DataType type, SchemaElement stored) {
+    ColumnBounds(DataType type) {
         this.type = type;
-        this.stored = stored;
     }
 
-    void add(long rows, RawFooter.Chunk chunk) {
-        long nullCount = chunk.nulls == null ? 0 : chunk.nulls;
-        nullsKnown &= chunk.nulls != null;
-        nulls += nullCount;
-        if (rows > nullCount) {
-            boolean mayHoldNaN = Types.isFloating(type) && !Objects.equals(chunk.nans, 0L);
-            JsonNode lowest = StoredBound.of(chunk.minimum, stored, type);
-            JsonNode highest = mayHoldNaN ? null : StoredBound.of(chunk.maximum, stored, type);
+    /** @param boundsShowNaN whether a NaN would be the chunk's maximum */
+    void add(StoredChunk chunk, boolean boundsShowNaN) {
+        long count = chunk.metadata().getNum_values();
+        values += count;
+        nullsKnown &= chunk.nulls() >= 0;
+        nulls += Math.max(0, chunk.nulls());
+        if (count > Math.max(0, chunk.nulls())) {
+            boolean isFloating = type == Primitive.FLOAT || type == Primitive.DOUBLE;
+            boolean hidesNaN = isFloating && (chunk.nans() < 0 ? !boundsShowNaN : chunk.nans() > 0);
+            JsonNode lowest = StoredBound.of(chunk, false, type);
+            JsonNode highest = hidesNaN ? null : StoredBound.of(chunk, true, type);
             minimum = hasValues ? outermost(minimum, lowest, -1) : lowest;
             maximum = hasValues ? outermost(maximum, highest, 1) : highest;
             hasValues = true;
         }
     }
 
-    @Nullable
-    JsonNode minimum() {
-        return withZone(minimum);
-    }
-
-    @Nullable
-    JsonNode maximum() {
-        return withZone(maximum);
-    }
-
-    @Nullable
-    JsonNode nullCount() {
-        return nullsKnown ? LongNode.valueOf(nulls) : null;
+    /** States nothing unless the chunks have described each of the file's rows. */
+    void putInto(FileStatistics statistics, Leaf leaf, long rows) {
+        if (values == rows) {
+            statistics.put(leaf, withZone(minimum), withZone(maximum), nullsKnown ? LongNode.valueOf(nulls) : null);
+        }
     }
 
     private @Nullable JsonNode withZone(@Nullable JsonNode bound) {

@@ -1,10 +1,7 @@
-package dev.ledgerline.rows.parquet;
+package dev.ledgerline.parquet;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.parquet.StoredScalar;
-import dev.ledgerline.parquet.StoredSchema;
-import dev.ledgerline.rows.duck.Scratch;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -69,11 +66,11 @@ final class AmendedCopy {
                 || (form == StoredScalar.Form.UNSUPPORTED && logical.isSetTIMESTAMP());
     }
 
-    /** Copies the file to scratch space, and ends the copy with a second footer that has this schema. */
-    static Path of(ParquetFile file, List<SchemaElement> schema, Scratch scratch) {
-        Path copy = scratch.newPath();
+    /** Copies the file, and ends the copy with a second footer that has the amended schema. */
+    static Path of(ParquetFile file, Path copy) {
         try (OutputStream out = Files.newOutputStream(copy)) {
-            FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(RawFooter.bytesOf(file.path())));
+            byte[] stored = FileBytes.reading(file.path(), file.name(), Trailer::footerOf);
+            FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(stored));
             footer.getRow_groups().stream()
                     .flatMap(group -> group.getColumns().stream())
                     .filter(chunk -> file.layout().doubtsNulls() && chunk.isSetMeta_data())
@@ -83,10 +80,10 @@ final class AmendedCopy {
                 footer.unsetColumn_orders(); // One that is newer than this reader cannot be written.
             }
             ByteArrayOutputStream amended = new ByteArrayOutputStream();
-            Util.writeFileMetaData(footer.setSchema(schema), amended);
+            Util.writeFileMetaData(footer.setSchema(amend(file.layout().schema())), amended);
             Files.copy(file.path(), out);
             amended.writeTo(out);
-            out.write(RawFooter.trailer(amended.size()));
+            out.write(Trailer.of(amended.size()));
             return copy;
         } catch (IOException e) {
             throw new LedgerlineException(ErrorCode.INTERNAL, "Cannot copy " + file.name() + " to read it: " + e, e);
