@@ -13,7 +13,9 @@ was `corrupt` after a restart.
 **Fix.** Once the drop is in the log, and outside the log's turn, the sequencer ends its checkpoints and waits for its compactions.
 Only then does it answer. Background cleanup, which writes a root for a dropped table, leaves it alone for 10 s.
 
-**Test.** `DropEndsUpkeepTest`.
+**Since format 3** the next table has a folder of its own ([the catalog](../catalog.md)), and the wait and the rest are gone.
+
+**Test.** `RemovedFolderTest`.
 
 **Cost.** A drop may take up to 5 s longer. After that it is acknowledged all the same, since it stands, and a warning is logged.
 A repeat of a drop that is in the log already does not wait.

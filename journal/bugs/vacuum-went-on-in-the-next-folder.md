@@ -1,6 +1,6 @@
 # Vacuum deleted the live files of the folder that replaced its table's
 
-Fixed in a directory and in a versioned bucket. Breaks O6 and K9.
+Fixed. Broke O6 and K9.
 
 **Found by** the independent test of the operator's tools.
 
@@ -9,12 +9,14 @@ a table that was dropped, removed, created again and loaded with the same file n
 
 **Cause.** A claim goes with its folder. Vacuum deleted by path, batch after batch, and never asked whether the log was still the one that held the claim.
 
-**Fix.** Like cleanup, vacuum aims each batch, checks slot 0 and the folder's inode, and only then deletes (`OwnFolder`). So do its deletes of writers' notes.
-
-**Test.** `VacuumOfAReplacedFolderTest`.
+**First fix.** Like cleanup, vacuum aims each batch, checks slot 0 and the folder's inode, and only then deletes (`OwnFolder`). So do its deletes of writers' notes.
 
 **Cost.** One read of slot 0 for each batch, and in a directory for each folder of a batch, whose folders are now synced one by one. Not timed.
 
-**What is left.** A bucket without versioning gets the check but no aim, which would list every name between a batch's first and last, and which
+**What that left.** A bucket without versioning gets the check but no aim, which would list every name between a batch's first and last, and which
 [MinIO ignores](cleanup-in-a-folder-that-is-being-removed.md). There the batches that are held up after their check can still reach reused file names.
 `VacuumOfAReplacedFolderTest.soItDoesInABucketWithoutVersioning` is expected to fail.
+
+**Fix.** Since format 3 the next table has a folder of its own ([the catalog](../catalog.md)), in every kind of store.
+
+**Test.** `VacuumOfAReplacedFolderTest`.

@@ -455,6 +455,7 @@ class PyIcebergTest(unittest.TestCase):
         loaded = table.load()
         urllib.request.urlopen(urllib.request.Request(f"{COORDINATOR}/v1/tables/{table.name}", method="DELETE")).close()
         call("PUT", table.name, {"schema": [{"name": "id", "type": "long"}]})
+        table.folder = Path(call("GET", table.name)["location"])
         table.add(pa.table({"id": [2]}))
         return loaded
 

@@ -78,7 +78,7 @@ class SlicedBitmapsTest {
     }
 
     private List<DeadRows> write(RelayedStore bucket) {
-        Storage writer = Storage.of(bucket.direct, "t", bucket.resources);
+        Storage writer = Storage.in(bucket.direct.under("t/_ledgerline"), bucket.resources);
         List<DeadRows> runs = IntStream.range(0, BITMAPS)
                 .mapToObj(run -> new DeadRows.Saved(new RunId(1, run, run), rows.getCardinality(), null))
                 .map(saved -> new DeadRows(saved, new RoaringBitmap()))
@@ -110,7 +110,7 @@ class SlicedBitmapsTest {
     }
 
     private static Storage storage(RelayedStore bucket) {
-        return Storage.of(bucket.store, "t", bucket.resources);
+        return Storage.in(bucket.store.under("t/_ledgerline"), bucket.resources);
     }
 
     private static String name(DeadRows run) {

@@ -4,6 +4,12 @@ import static dev.ledgerline.server.Served.adds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.store.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +38,12 @@ class CopiedTableTest {
                 Files.copy(path, original.resolveSibling("copy").resolve(original.relativize(path)));
             }
         }
+        // As migration names two folders of format 2, of which one is a copy of the other.
+        Store store = Stores.open(folder.resolve("store").toString());
+        CatalogRecord first = Envelope.CATALOG.read(store, Catalog.nameOf("original", 0), CatalogRecord.class);
+        Placement placement = new Placement("copy", first.placement().incarnation());
+        Envelope.CATALOG.create(
+                store, Catalog.nameOf("copy", 0), CatalogRecord.binding("copy", null, placement, first.tableId(), ""));
         served = new Served(folder);
     }
 

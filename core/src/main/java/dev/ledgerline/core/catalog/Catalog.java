@@ -26,7 +26,10 @@ public final class Catalog {
     public static final String FOLDER = "_catalog/";
 
     private static final Pattern TABLE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
-    private static final Pattern NUMBER = Pattern.compile("\\d{12}");
+    private static final Pattern NUMBER = Pattern.compile("\\d{12}(-copy)?");
+    /** Each record has a second copy, since its loss would give the name back to the table before. */
+    private static final String COPY = "-copy";
+
     private static final String MARK = FOLDER + "_migrated";
     /** People and tools may leave other things among the records. */
     private static final int LISTED = 8;
@@ -109,11 +112,7 @@ public final class Catalog {
 
     /** The record with this number, which is then durable, or null. */
     public @Nullable CatalogRecord read(String name, long number) {
-        CatalogRecord record = fetch(name, number);
-        if (record != null) {
-            root.makeDurable(nameOf(name, number));
-        }
-        return record;
+        return fetchEither(name, number, true);
     }
 
     /**
@@ -134,12 +133,13 @@ public final class Catalog {
             } else if (last != null && last.isInPlace()) {
                 Envelope.CATALOG.create(root, nameOf(name, 0), last);
             }
-            CatalogRecord winner = Envelope.CATALOG.create(root, nameOf(name, next.number()), next)
-                    ? next
-                    : fetch(name, next.number());
+            boolean isFirst = root.size(nameOf(name, next.number()) + COPY) < 0
+                    && Envelope.CATALOG.create(root, nameOf(name, next.number()), next);
+            CatalogRecord winner = isFirst ? next : read(name, next.number());
             if (winner == null) {
                 throw LedgerlineException.busy("The catalog of " + name + " is being removed. Try again.");
             }
+            Envelope.CATALOG.create(root, nameOf(name, next.number()) + COPY, winner);
             return winner;
         });
     }
@@ -153,16 +153,21 @@ public final class Catalog {
     }
 
     boolean hasSuccessor(CatalogRecord record) {
-        return read(record.name(), record.number() + 1) != null;
+        String next = nameOf(record.name(), record.number() + 1);
+        boolean exists = root.size(next) >= 0;
+        if (exists) {
+            root.makeDurable(next);
+        }
+        return exists;
     }
 
     boolean isKept(CatalogRecord record) {
-        CatalogRecord stored = fetch(record.name(), record.number());
+        CatalogRecord stored = fetchEither(record.name(), record.number(), false);
         if (stored == null && record.isInPlace()) {
             if (awaitsMigration(record.name())) {
                 return true;
             }
-            stored = fetch(record.name(), 0);
+            stored = fetchEither(record.name(), 0, false);
         }
         return stored != null
                 && Objects.equals(stored.placement(), record.placement())
@@ -171,21 +176,36 @@ public final class Catalog {
 
     private @Nullable CatalogRecord newestStored(String name) {
         String prefix = FOLDER + name + "/";
-        return root.list(prefix, prefix + "0", LISTED).stream()
+        // All numbers begin alike, which keeps the listing out of the keys.
+        return root.list(prefix + Ordinals.descending(0).charAt(0), "", LISTED).stream()
                 .map(object -> object.substring(prefix.length()))
                 .filter(NUMBER.asMatchPredicate())
                 .findFirst()
-                .map(digits -> read(name, Ordinals.parseDescending(digits)))
+                .map(digits -> read(name, Ordinals.parseDescending(digits.replace(COPY, ""))))
                 .orElse(null);
     }
 
-    private @Nullable CatalogRecord fetch(String name, long number) {
-        CatalogRecord record = Envelope.CATALOG.read(root, nameOf(name, number), CatalogRecord.class);
-        if (record != null && (record.number() != number || !record.name().equals(name))) {
-            throw new CorruptException(
-                    nameOf(name, number), "it is record " + record.number() + " of " + record.name());
+    private @Nullable CatalogRecord fetchEither(String name, long number, boolean durably) {
+        CorruptException damage = null;
+        for (String object : List.of(nameOf(name, number), nameOf(name, number) + COPY)) {
+            try {
+                CatalogRecord record = Envelope.CATALOG.read(root, object, CatalogRecord.class);
+                if (record == null) {
+                    continue;
+                } else if (record.number() != number || !record.name().equals(name)) {
+                    throw new CorruptException(object, "it is record " + record.number() + " of " + record.name());
+                } else if (durably) {
+                    root.makeDurable(object);
+                }
+                return record;
+            } catch (CorruptException e) {
+                damage = e;
+            }
         }
-        return record;
+        if (damage != null) {
+            throw damage;
+        }
+        return null;
     }
 
     private boolean awaitsMigration(String name) {

@@ -37,8 +37,10 @@ public final class FolderLogs {
 
     /** Whether it holds a log that began in format 1 or 2, or what is left of one. */
     public boolean hasOldLog() {
-        byte[] first = metadata.read(FIRST_SLOT);
-        return first == null ? hasSlotsOrRoots(metadata) : Envelope.formatOf(first) < FIRST_FORMAT_WITH_CATALOG;
+        // The listing comes first, since it may show the notice of a create that is under way.
+        boolean hasObjects = hasSlotsOrRoots(metadata);
+        byte[] first = hasObjects ? metadata.read(FIRST_SLOT) : null;
+        return first == null ? hasObjects : Envelope.formatOf(first) < FIRST_FORMAT_WITH_CATALOG;
     }
 
     /**

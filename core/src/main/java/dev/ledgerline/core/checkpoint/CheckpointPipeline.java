@@ -110,11 +110,6 @@ final class CheckpointPipeline {
         this.mostFolds = Math.max(FEWEST_FOLDS, Math.min(MOST_FOLDS, affordable));
     }
 
-    /** A fold names its keys only by their versions, which a later table of this name has too. */
-    static Predicate<TableState> sameTableAs(TableState state) {
-        return draft -> draft.createdSlot() == state.createdSlot();
-    }
-
     /** -1 if there is none. For any thread. */
     long newestVersionUnderWay() {
         return newestVersionUnderWay;
@@ -198,7 +193,7 @@ final class CheckpointPipeline {
         TableState before = newest == null ? null : newest.state;
         int interval = head.definition().checkpointInterval();
         long version = before == null || isIdle() ? head.nextCheckpoint() : before.version() + interval;
-        if (version > head.version() || (before != null && !isIdle() && before.createdSlot() != head.createdSlot())) {
+        if (version > head.version()) {
             return null;
         }
         try {
@@ -257,7 +252,7 @@ final class CheckpointPipeline {
         List<Relayout> folds = batch.stream()
                 .flatMap(checkpoint -> Cores.await(checkpoint.fold).stream())
                 .toList();
-        return previews.showDuring(folds, () -> Adoption.submit(table, folds, sameTableAs(batch.get(0).state)));
+        return previews.showDuring(folds, () -> Adoption.submit(table, folds, state -> true));
     }
 
     private boolean publish(List<Checkpoint> batch) {

@@ -274,7 +274,7 @@ public final class Checkpointer {
             Adoption.submit(
                     table,
                     List.of(Relayout.foldingTail(storage, head, head.slot())),
-                    CheckpointPipeline.sameTableAs(head).and(draft -> !draft.isCheckpointDue()));
+                    draft -> !draft.isCheckpointDue());
         } else if (!pipeline.writeDue()) {
             // A predecessor may have folded the due version's tail and crashed. Commits need only a later root.
             TableState newest = table.head().peek();

@@ -30,7 +30,7 @@ final class SkippedRoots {
     private final Platform platform;
     private final Deque<Skipped> waiting = new ConcurrentLinkedDeque<>();
 
-    private record Skipped(long createdSlot, long version, long notBeforeNanos) {}
+    private record Skipped(long version, long notBeforeNanos) {}
 
     SkippedRoots(TableLog table) {
         this.table = table;
@@ -41,7 +41,7 @@ final class SkippedRoots {
     void passedOverBy(TableState root) {
         int interval = root.definition().checkpointInterval();
         for (long version = root.nextCheckpoint(); version < root.version(); version += interval) {
-            waiting.add(new Skipped(root.createdSlot(), version, platform.nanoTime()));
+            waiting.add(new Skipped(version, platform.nanoTime()));
         }
     }
 
@@ -59,15 +59,14 @@ final class SkippedRoots {
             return true;
         } catch (LedgerlineException e) {
             LOG.warn("A checkpoint of {} failed, and is tried again: {}", table.name(), e.detail());
-            waiting.addFirst(
-                    new Skipped(next.createdSlot(), next.version(), platform.nanoTime() + RETRY_AFTER.toNanos()));
+            waiting.addFirst(new Skipped(next.version(), platform.nanoTime() + RETRY_AFTER.toNanos()));
             return false;
         }
     }
 
     private void writeIfWanted(Skipped next) {
         TableState head = table.head().peek();
-        if (head.exists() && head.createdSlot() == next.createdSlot() && next.version() >= head.oldestVersion()) {
+        if (head.exists() && next.version() >= head.oldestVersion()) {
             try {
                 write(table.history().replayTo(head, next.version(), Set.of()), head);
             } catch (CorruptException e) {

@@ -35,8 +35,7 @@ import org.junit.jupiter.api.Test;
  * A store that release 0.3 wrote, whose coordinator was killed. {@code plain} has one commit, {@code dropped} was
  * dropped, and {@code reused} is the second table in its log, with two commits and two refusals.
  */
-class MigrationTest {
-    private static final Path ARCHIVE = Path.of("src/test/resources/names-in-format-2.zip");
+public class MigrationTest {
     private static final Duration FOR_GOOD = Duration.ofDays(36_500);
     private static final TableDefinition DEFINITION =
             TableFixture.DEFINITION.withRetention(FOR_GOOD).withKeyRetention(FOR_GOOD);
@@ -44,7 +43,11 @@ class MigrationTest {
     private final ManualClock clock = new ManualClock(1);
     private final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
     private final List<Ledger> ledgers = new ArrayList<>();
-    private FaultyStore store = new FaultyStore(SampleTable.unzip(ARCHIVE));
+    private FaultyStore store = new FaultyStore(oldStore());
+
+    public static MemoryStore oldStore() {
+        return SampleTable.unzip(Path.of("src/test/resources/names-in-format-2.zip"));
+    }
 
     @AfterEach
     void close() {
@@ -165,7 +168,7 @@ class MigrationTest {
         start().migrate();
         add(start(), "plain", "later");
         removeFolder("plain");
-        MemoryStore backup = SampleTable.unzip(ARCHIVE);
+        MemoryStore backup = oldStore();
         backup.list("plain/", "", 100)
                 .forEach(name -> store.objects().create(name, ByteBuffer.wrap(backup.read(name))));
 
@@ -189,7 +192,7 @@ class MigrationTest {
     private void atEveryStep(Consumer<Ledger> work, Consumer<FaultyStore> fault, Runnable check) {
         int step = 0;
         for (AtomicBoolean struck = new AtomicBoolean(true); struck.getAndSet(false); step++) {
-            store = new FaultyStore(SampleTable.unzip(ARCHIVE));
+            store = new FaultyStore(oldStore());
             FaultyStore process = store.newProcess();
             process.at(step, any -> true, () -> {
                 struck.set(true);

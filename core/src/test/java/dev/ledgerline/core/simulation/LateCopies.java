@@ -167,7 +167,7 @@ final class LateCopies {
         return ask(client, copy);
     }
 
-    private static <T> Optional<T> ask(Client client, Function<Ledger, T> work) {
+    static <T> Optional<T> ask(Client client, Function<Ledger, T> work) {
         return client.askLedger(ledger -> {
             try {
                 return work.apply(ledger);

@@ -24,19 +24,24 @@ final class Simulation {
     /** The share of seeds with a second name, which is dropped and created again. It makes a seed much longer. */
     private static final int REUSING_PERCENT = 30;
 
+    /** One seed in so many begins with tables of format 2. */
+    private static final int MIGRATING_EVERY = 8;
+
     private final World world;
+    private final OldTables oldTables;
     private boolean loaded = true;
 
     /** How a simulation went. {@code failure} is null if every promise held. */
     record Outcome(Scenario scenario, Trace trace, Map<String, Long> counts, Throwable failure) {}
 
-    private Simulation(World world) {
+    private Simulation(World world, long seed) {
         this.world = world;
+        this.oldTables = seed % MIGRATING_EVERY == 0 ? new OldTables(world) : null;
     }
 
     static Outcome run(long seed) {
         try (World world = new World(seed)) {
-            Throwable failure = world.scheduler.run(new Simulation(world)::play, world.referee::afterStep);
+            Throwable failure = world.scheduler.run(new Simulation(world, seed)::play, world.referee::afterStep);
             world.truth.counts().put("steps", world.scheduler.steps());
             return new Outcome(world.scenario, world.trace, world.truth.counts(), failure);
         }
@@ -61,6 +66,9 @@ final class Simulation {
         startClients("worker", 2, 700, merging::work);
         if (world.chance(REUSING_PERCENT)) {
             startClients("latecomer", 3, 400, new LateCopies(world)::step);
+        }
+        if (oldTables != null) {
+            startClients("migrant", 1, 700, oldTables::step);
         }
         if (world.scenario.slotMillis() > 0) {
             Contention contention = new Contention(world, id);
@@ -125,6 +133,9 @@ final class Simulation {
         ManualClock clock = new ManualClock(0);
         clock.advance(Duration.ofNanos(world.elapsedNanos()));
         Ledger ledger = Ledger.embedded(world.store.durableObjects(), world.resources(clock));
+        if (oldTables != null) {
+            oldTables.audit(ledger);
+        }
         long newest = world.truth.model.version();
         for (long version = newest; version >= Math.max(0, newest - versions); version--) {
             try {

@@ -44,7 +44,7 @@ class PathSetTest {
 
     private final TestResources resources = TestResources.inline(96 << 20);
     private final FaultyStore store = new FaultyStore();
-    private final Storage storage = Storage.of(store, resources.resources());
+    private final Storage storage = Storage.in(store.under("_ledgerline"), resources.resources());
     private final Map<RunId, List<String>> pathsOf = new HashMap<>();
     private final Map<String, RunId> liveIn = new HashMap<>();
     private Snapshot snapshot = Snapshot.EMPTY;

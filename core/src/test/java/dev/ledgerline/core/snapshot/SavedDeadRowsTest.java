@@ -26,7 +26,7 @@ class SavedDeadRowsTest {
     private final Random random = new Random(1);
     private final TestResources resources = TestResources.create(4 << 20, 1 << 20, new ManualClock(1), Cores.inline());
     private final FaultyStore store = new FaultyStore();
-    private final Storage storage = Storage.of(store, "t", resources.resources());
+    private final Storage storage = Storage.in(store.under("t/_ledgerline"), resources.resources());
     private final RoaringBitmap rows = BitmapSlicesTest.dense(random, CONTAINERS);
     private final DeadRows dead = save(rows);
     private final String name = store.objects().names().get(0);
@@ -147,7 +147,7 @@ class SavedDeadRowsTest {
     @Test
     void aCopiedTableOutlivesTheOriginalWhoseSlicesItShared() {
         dead.saved().load(storage);
-        Storage copy = Storage.of(store.objects().copy(), "t", resources.resources());
+        Storage copy = Storage.in(store.objects().copy().under("t/_ledgerline"), resources.resources());
         store.objects().delete(List.of(name));
 
         assertThat(dead.all(copy).equals(rows)).isTrue();

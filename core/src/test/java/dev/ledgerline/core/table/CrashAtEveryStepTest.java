@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cuts each kind of work off at each of its store steps, reads included, and has a new process carry on. */
 class CrashAtEveryStepTest {
@@ -61,6 +63,56 @@ class CrashAtEveryStepTest {
             cluster.store.losePower();
             assertThat(cluster.start().version()).isEqualTo(served);
         });
+    }
+
+    @ParameterizedTest(name = "folder lost: {0}")
+    @ValueSource(booleans = {false, true})
+    void aDropAndTheNextCreateTakeEffectOnceAndStaySo(boolean isFolderLost) {
+        try (Cluster start = new Cluster(Cluster.DEFINITION)) {
+            start.start().append(4);
+            String first = start.start().table().id();
+            if (isFolderLost) {
+                start.store.objects().delete(start.objects(""));
+            }
+            int step = 0;
+            for (boolean crashed = true; crashed; step++) {
+                try (Cluster cluster = start.fork()) {
+                    Cluster.Node node = cluster.start();
+                    node.store.crashAt(step, any -> true);
+                    crashed = catchThrowableOfType(SimulatedCrash.class, () -> reuseName(node)) != null;
+                    String served = idOrRefusal(cluster.start());
+                    if (!served.equals(first)) {
+                        cluster.store.objects().delete(cluster.store.objects().list("t/", "", 1000));
+                    }
+                    cluster.store.losePower();
+                    assertThat(idOrRefusal(cluster.start()))
+                            .as("after step %d", step)
+                            .isEqualTo(served);
+
+                    String next = reuseName(cluster.start());
+                    assertThat(served).isIn(isFolderLost ? "CORRUPT" : first, "NOT_FOUND", next);
+                    assertThat(reuseName(cluster.start())).isEqualTo(next);
+                    cluster.start().send(Edit.add("a", 1), KEYED);
+                    assertThat(cluster.start().files(At.newest())).containsOnlyKeys("a");
+                }
+            }
+            assertThat(step).isGreaterThan(20);
+        }
+    }
+
+    private static String reuseName(Cluster.Node node) {
+        node.table().drop("drop");
+        return node.ledger
+                .create(TableFixture.NAME, Cluster.DEFINITION, "create")
+                .id();
+    }
+
+    private static String idOrRefusal(Cluster.Node node) {
+        try {
+            return node.table().id();
+        } catch (LedgerlineException e) {
+            return e.code().name();
+        }
     }
 
     private static void atEveryStep(Work work, Consumer<Cluster> afterCrash) {

@@ -11,6 +11,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -148,6 +149,18 @@ class NameRacesTest {
     }
 
     @Test
+    void aFirstCreateThatHasOnlyBegunIsNotTakenForATableOfAnOldFormat() {
+        atEveryStep((fork, meanwhile) -> {
+            Node paused = fork.start();
+            meanwhile.accept(paused, () -> new FolderLogs(fork.store.under("new")).shutOutOldFormats());
+
+            Table created = paused.ledger.create("new", Cluster.DEFINITION);
+
+            assertThat(created.folder().location()).isEqualTo("memory/new");
+        });
+    }
+
+    @Test
     void aDropThatIsPausedAtAnyStepEndsOneTableAtMost() {
         atEveryStep((fork, meanwhile) -> {
             Node paused = fork.start();
@@ -199,6 +212,26 @@ class NameRacesTest {
         drop(node, "key");
         create(node, null);
         assertThat(node.version()).isZero();
+    }
+
+    @ParameterizedTest(name = "lost: {0}")
+    @ValueSource(booleans = {false, true})
+    void aRecordThatIsLostOrDamagedIsReadFromItsCopy(boolean isLost) {
+        Node running = cluster.start();
+        drop(running, null);
+        String id = create(running, null);
+        running.append(1);
+        if (isLost) {
+            cluster.store.objects().delete(List.of(Catalog.nameOf(NAME, 2)));
+        } else {
+            cluster.store.objects().flipBit(Catalog.nameOf(NAME, 2), 20);
+        }
+
+        running.append(1);
+        cluster.start().assertCurrent();
+        assertRefused(ErrorCode.CONFLICT, () -> create(cluster.start(), null));
+        cluster.start().ledger.table(NAME, id).drop();
+        assertThat(running.ledger.tables()).isEmpty();
     }
 
     @Test

@@ -71,6 +71,10 @@ public final class TableFixture implements AutoCloseable {
 
     /** Where that table lies, also once it has been dropped. */
     public static Placement placement(Store store) {
+        Placement live = Catalog.findPlacement(store, NAME);
+        if (live != null) {
+            return live;
+        }
         return store.list(Catalog.FOLDER + NAME + "/9", "", Integer.MAX_VALUE).stream()
                 .map(name ->
                         Envelope.CATALOG.read(store, name, CatalogRecord.class).placement())

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Store;
@@ -28,7 +29,7 @@ final class TableMetadata {
 
     static final int ALL_SNAPSHOTS = 1_000;
 
-    static final String FOLDER = Storage.FOLDER + "/" + Storage.ICEBERG_FOLDER;
+    static final String FOLDER = Placement.METADATA + "/" + Storage.ICEBERG_FOLDER;
 
     /** A field's nodes in the schema and in the name mapping. */
     private static final int BYTES_PER_FIELD = 1024;

@@ -28,8 +28,8 @@ import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.server.Coordinator;
 import dev.ledgerline.server.CoordinatorConfig;
@@ -247,7 +247,7 @@ class LoadGeneratorTest {
     @Test
     void rewindingLeavesJustWhatSynthWroteAndBringsBackItsRoots() {
         synthesize(new TableSpec(30_000, 10_000, 10_000, Layout.DATED, 8, 5, 16_000));
-        Store metadata = Stores.open(store()).under(TABLE).under(Storage.FOLDER);
+        Store metadata = Catalog.placementOf(Stores.open(store()), TABLE).logFolder(Stores.open(store()));
         List<String> written = metadata.list("", "", Integer.MAX_VALUE);
         run(load(Removals.USUAL, 1, false));
         stop();
@@ -264,7 +264,7 @@ class LoadGeneratorTest {
     @Test
     void aTableThatHasLostARunIsNotRewound() {
         synthesize(new TableSpec(3_000, 0, 0, Layout.DATED, 3, 5, 16_000));
-        Store metadata = Stores.open(store()).under(TABLE).under(Storage.FOLDER);
+        Store metadata = Catalog.placementOf(Stores.open(store()), TABLE).logFolder(Stores.open(store()));
         metadata.delete(metadata.list("runs/", "", 1));
 
         assertThatThrownBy(new Inventory(Stores.open(store()), TABLE)::rewind).hasMessageContaining("is gone");
