@@ -1,7 +1,6 @@
 package dev.ledgerline.s3;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.s3.Bucket.Deleted;
@@ -20,7 +19,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -67,47 +65,6 @@ final class Deletions {
             settled &= deleteVersions(batch);
         }
         return settled;
-    }
-
-    /** Names each object by its versions, or else by its ETag, which S3 compares and MinIO ignores. */
-    Deletion aimAt(List<String> keys) {
-        if (keys.isEmpty()) {
-            return () -> true;
-        } else if (keepsVersions()) {
-            List<Version> versions = explainingRefusal(() -> versionsOf(keys));
-            return () -> explainingRefusal(() -> remove(versions));
-        }
-        List<ObjectIdentifier> tagged = tagsOf(inOrder(keys));
-        return () -> {
-            Deleted plainly = send(tagged.stream());
-            if (!plainly.marked()) {
-                return plainly.settled();
-            }
-            isVersioned = true;
-            return deleteVersions(keys) && plainly.settled();
-        };
-    }
-
-    private List<ObjectIdentifier> tagsOf(NavigableSet<String> wanted) {
-        String folder = commonPrefix(wanted.first(), wanted.last()).replaceFirst("[^/]*$", "");
-        List<ObjectIdentifier> tagged = new ArrayList<>();
-        String token = null;
-        while (true) {
-            String continuation = token;
-            ListObjectsV2Response page =
-                    bucket.listPage(folder, Bucket.MOST_KEYS, request -> request.continuationToken(continuation)
-                            .startAfter(continuation == null ? justBefore(wanted.first()) : null));
-            page.contents().stream()
-                    .filter(object -> wanted.contains(object.key()))
-                    .forEach(object -> tagged.add(ObjectIdentifier.builder()
-                            .key(object.key())
-                            .eTag(object.eTag())
-                            .build()));
-            token = page.nextContinuationToken();
-            if (token == null || page.contents().stream().anyMatch(object -> wanted.higher(object.key()) == null)) {
-                return tagged;
-            }
-        }
     }
 
     boolean keepsVersions() {

@@ -6,7 +6,6 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import dev.ledgerline.core.disk.SpilledUpload;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
@@ -182,11 +181,6 @@ final class S3Store implements Store {
     @Override
     public boolean delete(List<String> names) {
         return deletions.delete(possible(names));
-    }
-
-    @Override
-    public Deletion aimAt(List<String> names) {
-        return deletions.aimAt(possible(names));
     }
 
     @Override

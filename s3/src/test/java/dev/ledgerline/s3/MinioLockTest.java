@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.store.AimedDeletes;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreCheck;
 import java.io.IOException;
@@ -94,17 +93,6 @@ class MinioLockTest {
     }
 
     @Test
-    void anAimedDeleteTakesItsObjects() {
-        AimedDeletes.assertOnlyItsObjectsGo(store);
-    }
-
-    @Test
-    @KnownBug("cleanup-in-a-folder-that-is-being-removed")
-    void anAimedDeleteSparesTheNextFolderWithoutVersioning() {
-        AimedDeletes.assertTheNextFolderIsSpared(store);
-    }
-
-    @Test
     void aDeleteTakesEveryVersionOfAKeyAmidWhichAPageEnds() {
         try (S3Client client = clientAt(port)) {
             client.createBucket(create -> create.bucket("paged"));
@@ -123,19 +111,6 @@ class MinioLockTest {
                                 .versions())
                         .isEmpty();
             }
-        }
-    }
-
-    @Test
-    void withVersioningItDoes() {
-        try (S3Client client = clientAt(port)) {
-            client.createBucket(create -> create.bucket("versioned"));
-            client.putBucketVersioning(
-                    put -> put.bucket("versioned").versioningConfiguration(config -> config.status("Enabled")));
-            Store versioned = S3StoreProvider.open("s3://versioned/store", client);
-
-            AimedDeletes.assertOnlyItsObjectsGo(versioned);
-            AimedDeletes.assertTheNextFolderIsSpared(versioned);
         }
     }
 

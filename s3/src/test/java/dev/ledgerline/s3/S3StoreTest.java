@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.store.AimedDeletes;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreContract;
@@ -15,12 +14,6 @@ class S3StoreTest extends StoreContract {
     @Override
     protected Store newStore(Resources resources) {
         return Stores.open(S3Server.shared().newLocation(), resources);
-    }
-
-    @Test
-    void anAimedDeleteTakesItsObjectsAndSparesTheNextFolder() {
-        AimedDeletes.assertOnlyItsObjectsGo(store);
-        AimedDeletes.assertTheNextFolderIsSpared(store);
     }
 
     @Test

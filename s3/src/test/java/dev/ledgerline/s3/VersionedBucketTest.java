@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.disk.TestResources;
-import dev.ledgerline.core.store.AimedDeletes;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Model.Edit;
@@ -54,12 +53,6 @@ class VersionedBucketTest {
         client.close();
         relayed.close();
         relay.close();
-    }
-
-    @Test
-    void anAimedDeleteTakesItsObjectsAndSparesTheNextFolder() {
-        AimedDeletes.assertOnlyItsObjectsGo(store);
-        AimedDeletes.assertTheNextFolderIsSpared(store);
     }
 
     @Test

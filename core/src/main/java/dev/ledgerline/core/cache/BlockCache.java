@@ -8,7 +8,6 @@ import dev.ledgerline.core.disk.SpilledUpload;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.WaitingThreads;
-import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
@@ -106,14 +105,6 @@ public final class BlockCache extends ForwardingStore {
         boolean settled = inner.delete(names);
         names.forEach(this::distrust);
         return settled;
-    }
-
-    @Override
-    public Deletion aimAt(List<String> names) {
-        return inner.aimAt(names).through(deleting -> {
-            deleting.run();
-            names.forEach(this::distrust);
-        });
     }
 
     @Override

@@ -39,6 +39,7 @@ public final class Cleaner {
     private long sampledSlot;
     private long sampledNanos;
     private long sweptSlot;
+    private long witnessedVersion;
 
     public Cleaner(TableLog table) {
         this.table = table;
@@ -57,8 +58,10 @@ public final class Cleaner {
         sampleHorizon(state);
         Entry.Fence term = Objects.requireNonNull(state.sequencer());
         Witnesses.keepOnly(table.storage(), term);
-        if (term.marked()) {
-            table.log().markers().deleteAllBut(term.term());
+        table.log().markers().deleteAllBut(term.term());
+        if (state.version() > witnessedVersion) {
+            table.versions().witnesses().add(state);
+            witnessedVersion = state.version();
         }
         Cleanup before = state.upkeep().cleanup();
         FloorCheck check = new FloorCheck(table, state);

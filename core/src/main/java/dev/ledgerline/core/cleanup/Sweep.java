@@ -10,7 +10,6 @@ import dev.ledgerline.core.sequence.SingleUse;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -139,19 +138,12 @@ final class Sweep {
         delete(garbage, root);
     }
 
-    /**
-     * The next log in a folder that was removed meanwhile has the same names. Another copy of this table even has the
-     * same origin, but not the floor's root.
-     */
+    /** An earlier copy of this log, put back by hand, has the same names but not the floor's root. */
     private void delete(List<String> names, TableState root) {
-        if (names.isEmpty()) {
-            return;
-        }
-        try (Deletion deletion = store.aimAt(names)) {
-            table.log().origin().requireSame();
-            if (store.size(RootName.of(root).objectName()) >= 0) {
-                deletion.run();
-            }
+        if (!names.isEmpty()
+                && table.binding().isInForce()
+                && store.size(RootName.of(root).objectName()) >= 0) {
+            store.delete(names);
         }
     }
 }

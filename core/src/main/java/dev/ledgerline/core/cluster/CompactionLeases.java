@@ -22,8 +22,7 @@ public final class CompactionLeases {
         TableState state = table.head().peek();
         if (!state.exists()
                 || state.files().liveFiles() <= Compactor.LARGE_ROWS
-                || state.sequencerAddress().isEmpty()
-                || (!table.head().leads(state) && table.head().mayBeHalfCopied())) {
+                || state.sequencerAddress().isEmpty()) {
             return Optional.empty();
         }
         RunId id = router.ask(new Request.TakeCompaction()).job();

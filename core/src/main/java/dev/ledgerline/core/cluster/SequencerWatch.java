@@ -46,11 +46,7 @@ public final class SequencerWatch {
 
     public void look() {
         TableState state = head.peek();
-        if (peers.self().isEmpty()
-                || state.identity() == null
-                || head.leads(state)
-                || head.mayBeHalfCopied()
-                || !isTimeToLook(state)) {
+        if (peers.self().isEmpty() || state.identity() == null || head.leads(state) || !isTimeToLook(state)) {
             return;
         }
         Entry.Fence sequencer = state.sequencer();

@@ -89,7 +89,10 @@ final class Succession {
     /** Puts a reader's question to a sequencer. Amid a failover it gets the time of a short ping, and counts as one. */
     byte[] ask(String address, Duration patience, Function<Duration, byte[]> question) {
         long startNanos = platform.nanoTime();
-        byte[] answer = question.apply(health.hasLostOneSince(startNanos - FAILOVER.toNanos()) ? QUIET : patience);
+        byte[] answer = question.apply(
+                health.hasLostOneSince(startNanos - FAILOVER.toNanos()) && patience.compareTo(QUIET) > 0
+                        ? QUIET
+                        : patience);
         long nowNanos = platform.nanoTime();
         if (answer.length == 0 && nowNanos - startNanos >= QUIET.toNanos()) {
             health.leftUnanswered(address, nowNanos);

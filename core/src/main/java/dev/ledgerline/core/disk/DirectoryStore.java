@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
@@ -18,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -35,10 +33,6 @@ public final class DirectoryStore implements Store {
 
     private final Folders folders;
     private final Path base;
-
-    private interface Unlink {
-        void file(Path path) throws IOException;
-    }
 
     private DirectoryStore(Folders folders, Path base) {
         this.folders = folders;
@@ -60,16 +54,6 @@ public final class DirectoryStore implements Store {
     public boolean create(String name, ByteBuffer... content) {
         try (PendingFile file = new PendingFile(folders, path(name))) {
             file.append(content);
-            return file.publish();
-        }
-    }
-
-    /** The link is made from a path, which leads to no temporary file in another folder. */
-    @Override
-    public boolean createGuarded(String name, ByteBuffer content, Runnable guard) {
-        try (PendingFile file = new PendingFile(folders, path(name))) {
-            file.append(content);
-            guard.run();
             return file.publish();
         }
     }
@@ -161,44 +145,12 @@ public final class DirectoryStore implements Store {
 
     @Override
     public boolean delete(List<String> names) {
-        return delete(names, DirectoryStore::deleteFile);
-    }
-
-    @Override
-    public Deletion aimAt(List<String> names) {
-        FolderHandles handles = new FolderHandles();
-        try {
-            names.stream().map(name -> Folders.parent(path(name))).distinct().forEach(folder -> {
-                try {
-                    handles.open(folder);
-                } catch (IOException failure) {
-                    requireAbsent("open", folder, failure);
-                }
-            });
-        } catch (RuntimeException failure) {
-            handles.close();
-            throw failure;
-        }
-        return new Deletion() {
-            @Override
-            public boolean run() {
-                return delete(names, handles::delete);
-            }
-
-            @Override
-            public void close() {
-                handles.close();
-            }
-        };
-    }
-
-    private boolean delete(List<String> names, Unlink unlink) {
         Set<Path> touched = new LinkedHashSet<>();
         StoreException refusal = null;
         for (String name : names) {
             Path path = path(name);
             try {
-                unlink.file(path);
+                deleteFile(path);
                 touched.add(Folders.parent(path));
             } catch (IOException failure) {
                 StoreException failed = StoreException.failed("delete", path.toString(), failure);
@@ -238,28 +190,10 @@ public final class DirectoryStore implements Store {
 
     @Override
     public OptionalLong storedMillis(String name) {
-        return dateOf(name, "lastModifiedTime");
-    }
-
-    @Override
-    public OptionalLong arrivedMillis(String name) {
-        return dateOf(name, "unix:ctime");
-    }
-
-    @Override
-    public @Nullable Object folderIdentity() {
-        try {
-            return Folders.inodeOf(base);
-        } catch (IOException failure) {
-            requireAbsent("read", base, failure);
-            return null;
-        }
-    }
-
-    private OptionalLong dateOf(String name, String attribute) {
         Path path = path(name);
         try {
-            return OptionalLong.of(((FileTime) Files.getAttribute(path, attribute, NOFOLLOW_LINKS)).toMillis());
+            return OptionalLong.of(
+                    Files.getLastModifiedTime(path, NOFOLLOW_LINKS).toMillis());
         } catch (IOException failure) {
             requireAbsent("read", path, failure);
             return OptionalLong.empty();
@@ -283,7 +217,7 @@ public final class DirectoryStore implements Store {
     }
 
     /** A link is removed itself, never what it points to. */
-    static void deleteFile(Path path) throws IOException {
+    private static void deleteFile(Path path) throws IOException {
         Folders.requireNoLinks(Folders.parent(path));
         if (!Files.isDirectory(path, NOFOLLOW_LINKS)) {
             Files.deleteIfExists(path);

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.disk;
 
-import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
@@ -46,11 +45,6 @@ public final class SpillOverlay extends ForwardingStore {
     @Override
     public boolean delete(List<String> names) {
         return spill.delete(names);
-    }
-
-    @Override
-    public Deletion aimAt(List<String> names) {
-        return spill.aimAt(names);
     }
 
     @Override

@@ -81,30 +81,21 @@ public enum Envelope {
 
     /** Refuses, as {@code bad_request} or {@code too_large}, what cannot be encoded or what no store would read whole. */
     public byte[] seal(Object value) {
-        return seal(value, null);
-    }
-
-    /** The same with the origin of its log, if known. That follows the body. */
-    public byte[] seal(Object value, @Nullable Long origin) {
         byte[] body = encode(value);
-        long size = HEADER_BYTES + (long) body.length + (origin == null ? 0 : ORIGIN_BYTES) + Integer.BYTES;
+        long size = HEADER_BYTES + (long) body.length + Integer.BYTES;
         requireReadable(size);
         ByteBuffer sealed = ByteBuffer.allocate((int) size);
         sealed.putInt(MAGIC).put(tag).put(FORMAT_VERSION).put(body);
-        if (origin != null) {
-            sealed.put(ORIGIN_HEAD)
-                    .put(HexFormat.of().toHexDigits((long) origin).getBytes(US_ASCII));
-        }
         return sealed.putInt(checksum(sealed.array())).array();
     }
 
     /**
-     * The origin in a slot, root or floor that has been opened, or null if it has none. The body is never taken for
+     * The origin behind the body of a slot, root or floor of format 2, or null if it has none. The body is never taken for
      * one: a map ends in 0xFF, and a number is too short.
      */
     public static @Nullable Long originIn(byte[] sealed) {
         int at = sealed.length - Integer.BYTES - ORIGIN_BYTES;
-        if (at <= HEADER_BYTES || sealed[at] != ORIGIN_HEAD) {
+        if (formatOf(sealed) != 2 || at <= HEADER_BYTES || sealed[at] != ORIGIN_HEAD) {
             return null;
         }
         String digits = new String(sealed, at + 1, ORIGIN_BYTES - 1, US_ASCII);
@@ -146,9 +137,13 @@ public enum Envelope {
                 failure);
     }
 
+    public boolean isIntact(byte[] bytes) {
+        return kindOf(bytes) == this && checksumIn(bytes) == checksum(bytes);
+    }
+
     /** Decodes {@code bytes}, or throws a {@link CorruptException} that names {@code objectName}. */
     public <T> T open(String objectName, byte[] bytes, Class<T> type) {
-        if (kindOf(bytes) != this || checksumIn(bytes) != checksum(bytes)) {
+        if (!isIntact(bytes)) {
             throw new CorruptException(objectName, "its checksum does not match");
         }
         return decode(objectName, bytes[5], type, new OldFormats.Body() {

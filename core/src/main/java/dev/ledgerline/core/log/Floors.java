@@ -3,7 +3,6 @@ package dev.ledgerline.core.log;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
@@ -15,14 +14,14 @@ final class Floors {
     private static final Pattern NAME = Pattern.compile(FOLDER + "\\d{12}");
 
     private final Store store;
-    private final Origin origin;
+    private final Strays strays;
 
     /** The last that was found to be this log's, so that each is read only once. */
     private volatile String own = "";
 
-    Floors(Store store, Origin origin) {
+    Floors(Store store, Strays strays) {
         this.store = store;
-        this.origin = origin;
+        this.strays = strays;
     }
 
     long newest() {
@@ -41,15 +40,12 @@ final class Floors {
 
     void raise(long slot) {
         String name = FOLDER + Ordinals.descending(slot);
-        if (!origin.publish(name, Envelope.FLOOR.seal(slot, origin.known()), () -> {}) && isStray(name)) {
+        if (!Envelope.FLOOR.create(store, name, slot) && isStray(name)) {
             throw LedgerlineException.busy(
                     name + " was left by an earlier table, so cleanup waits for its next floor.");
         }
         own = name;
-        try (Deletion lower = store.aimAt(store.list(FOLDER, name, 1000))) {
-            origin.requireSame();
-            lower.run();
-        }
+        store.delete(store.list(FOLDER, name, 1000));
     }
 
     /** One that cannot be read still counts, since its name says all. */
@@ -60,7 +56,7 @@ final class Floors {
                 return false;
             }
             Envelope.FLOOR.open(name, bytes, Long.class);
-            return origin.disowns(bytes);
+            return strays.include(bytes);
         } catch (CorruptException e) {
             return false;
         }

@@ -8,16 +8,18 @@ import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Ordinals;
+import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -33,15 +35,17 @@ public final class Log {
     private static final Pattern SLOT_NAME = Pattern.compile(SLOTS + "\\d{12}/\\d{12}");
     private static final int SLOTS_PER_FOLDER = 4096;
     private static final int LISTED_SLOTS = 1000;
+    private static final int CHECKED_BYTES = 16 << 10;
 
     private final Storage storage;
     private final Binding binding;
     private final Store store;
     private final @Nullable RecentObjects copies;
     private final Resources resources;
-    private final Origin origin;
+    private final Strays strays;
     private final Floors floors;
     private final Markers markers;
+    private final LossNotices notices;
 
     /** When the oldest read began that no answer from the store has followed. */
     private final AtomicReference<@Nullable Long> unansweredSinceNanos = new AtomicReference<>();
@@ -54,8 +58,9 @@ public final class Log {
         this.store = storage.store();
         this.copies = storage.recent();
         this.resources = storage.resources();
-        this.origin = new Origin(store);
-        this.floors = new Floors(store, origin);
+        this.strays = new Strays(store);
+        this.floors = new Floors(store, strays);
+        this.notices = new LossNotices(store);
         this.markers = new Markers(store, this);
     }
 
@@ -130,8 +135,12 @@ public final class Log {
         return markers;
     }
 
-    public Origin origin() {
-        return origin;
+    public LossNotices notices() {
+        return notices;
+    }
+
+    public Strays strays() {
+        return strays;
     }
 
     /** Returns null if the slot is absent, which a cache never decides. */
@@ -180,7 +189,7 @@ public final class Log {
 
     Slot decode(long number, byte[] bytes) {
         Slot slot = requireNumber(number, Envelope.SLOT.open(nameOf(number), bytes, Slot.class));
-        return origin.disowns(bytes) ? slot.asStray() : slot;
+        return strays.include(bytes) ? slot.asStray() : slot;
     }
 
     /** Reads a slot from the store, whatever this process remembers. Returns null if it is absent. */
@@ -188,53 +197,62 @@ public final class Log {
         return fetch(number, false);
     }
 
-    /**
-     * Gives the origin up if slot 0 has arrived again with a copy of the table that lacks a slot which this process has
-     * built on. That is how a copy shows whose folder has been given the inode of the removed one.
-     *
-     * @param isSequencer tells the term that was in force at that slot
-     */
-    public void checkCopy(long number, LongPredicate isSequencer) {
-        if (number >= 0 && origin.hasArrivedAgain() && !isAsKnown(number, isSequencer)) {
-            origin.abandon();
+    /** Whether the store holds this very slot now. It takes one small request, so a long slot's checksum goes untested. */
+    public boolean holds(SlotId slot) {
+        Slot.Stamp stamp = slot.stamp();
+        if (stamp == null) {
+            return slot.number() < 0 || isStored(slot.number());
         }
+        return watched(() -> {
+            try {
+                return hasStamp(nameOf(slot.number()), stamp);
+            } catch (CorruptException absent) {
+                return false;
+            }
+        });
     }
 
-    /**
-     * Whether a slot that this process has confirmed or served can be built on. It cannot if it has been lost, or undone
-     * by a restore in place. If another has its place, the origin is given up.
-     *
-     * @param isSequencer tells the term that was in force at that slot
-     */
-    public boolean canBuildOn(long number, LongPredicate isSequencer) {
-        if (number < 0 || isAsKnown(number, isSequencer) || floor() > number) {
-            return true;
+    private boolean hasStamp(String name, Slot.Stamp stamp) {
+        if (!store.isRemote()) {
+            // A ranged read could go through a handle to a file that has been deleted.
+            try {
+                byte[] bytes = store.read(name);
+                return bytes != null && Envelope.SLOT.isIntact(bytes) && stamp.equals(Slot.stampIn(bytes));
+            } catch (CorruptException oversized) {
+                store.distrust(name);
+            }
         }
-        if (isStored(number) && !isAsKnown(number, isSequencer) && floor() <= number) {
-            origin.abandon();
-        }
-        return false;
+        byte[] start = new byte[CHECKED_BYTES];
+        long size = store.stream(
+                name,
+                new Span(0, start.length),
+                (offset, piece, length, whole) -> System.arraycopy(piece, 0, start, (int) offset, length));
+        return (size > start.length || Envelope.SLOT.isIntact(Arrays.copyOf(start, (int) size)))
+                && stamp.equals(Slot.stampIn(start));
     }
 
-    /** Like {@link #canBuildOn}, but throws {@code busy} or {@link CorruptException} if not. */
-    public void requireBase(long number, LongPredicate isSequencer) {
-        if (!canBuildOn(number, isSequencer)) {
-            origin.requireNotGone();
-            throw CorruptException.missing(nameOf(number));
-        }
+    /** Cleanup raises the floor before it deletes, so a slot that is missed above that was lost or replaced. */
+    public boolean holdsOrHasPassed(SlotId slot) {
+        return holds(slot) || floor() > slot.number();
     }
 
-    private boolean isAsKnown(long number, LongPredicate isSequencer) {
-        try {
-            Slot known = cached(number);
-            Slot stored = readStored(number);
-            return stored != null
-                    && (isSequencer.test(stored.term())
-                            || (known == null ? isVoid(stored, 0) : known.term() == stored.term()));
-        } catch (CorruptException e) {
-            // Damage does not show whose slot it was.
-            return true;
+    public static CorruptException lacks(SlotId slot) {
+        return new CorruptException(
+                nameOf(slot.number()), "it is missing or has changed, as when a table is restored or removed by hand");
+    }
+
+    /** The first slot from {@code first} to {@code last} that a listing lacks. */
+    public OptionalLong firstAbsent(long first, long last) {
+        for (long next = first; next <= last; ) {
+            int wanted = (int) Math.min(LISTED_SLOTS, last - next + 1);
+            List<Long> page = list(next, wanted);
+            for (int i = 0; i < wanted; i++, next++) {
+                if (i == page.size() || page.get(i) != next) {
+                    return OptionalLong.of(next);
+                }
+            }
         }
+        return OptionalLong.empty();
     }
 
     private static Slot requireNumber(long number, Slot slot) {
@@ -286,7 +304,7 @@ public final class Log {
      * <p>A remote store is asked for a listing first. A reader that asked for slots in turn would chase a busy log
      * without reaching its end, and on some servers a read of the absent slot holds up the write that fills it.
      *
-     * @throws CorruptException if slots right behind the absent one show that it was written
+     * @throws CorruptException if that listing shows that the absent one was written
      */
     public void readToEnd(long first, Consumer<Slot> reader) {
         readToEndWithin(Long.MAX_VALUE / 2, first, reader);
@@ -299,16 +317,7 @@ public final class Log {
             return true;
         };
         if (!store.isRemote()) {
-            long absent =
-                    reader(SlotReader.Use.KEEP, first, first, first + limit - 1).forEachWhile(all);
-            if (absent == first + limit) {
-                return false;
-            }
-            // A listing would cost a sequencer too much for every read.
-            if (isStored(absent + 1)) {
-                requireNoHole(absent);
-            }
-            return true;
+            return reader(SlotReader.Use.KEEP, first, first, first + limit - 1).forEachWhile(all) < first + limit;
         }
         for (long next = first; ; ) {
             long from = next;
@@ -349,13 +358,13 @@ public final class Log {
     }
 
     public byte[] seal(Slot slot) {
-        return Envelope.SLOT.seal(slot, origin.known());
+        return Envelope.SLOT.seal(slot);
     }
 
     /** Like {@link #fill(Slot)}, for a slot that has been sealed into {@code bytes}. */
     public boolean fill(Slot slot, byte[] bytes) {
         String name = nameOf(slot.number());
-        if (!IoClass.LOG.call(() -> origin.create(name, bytes, () -> {}))) {
+        if (!IoClass.LOG.call(() -> store.create(name, ByteBuffer.wrap(bytes)))) {
             if (!Arrays.equals(bytes, store.read(name))) {
                 return false;
             }

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 
-/** The objects that show which terms' sequencers can be taken at their word. Thread-safe. */
+/** The objects that show which terms nobody has set out to end. Thread-safe. */
 public final class Markers {
     private static final String FOLDER = "terms/";
     private static final int LISTED = 1000;

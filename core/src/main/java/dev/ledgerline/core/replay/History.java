@@ -198,9 +198,7 @@ public final class History {
         storage.fetchSideBySide(2, i -> {
             if (i == 0) {
                 log.requireNoHole(slot + 1);
-            } else if (roots.newestFirst()
-                    .takeWhile(root -> root.slot() > slot)
-                    .anyMatch(root -> !roots.isStray(root))) {
+            } else if (hasRootAfter(slot)) {
                 log.require(slot + 1);
             }
         });
@@ -220,8 +218,13 @@ public final class History {
                 .orElse(null);
     }
 
-    public boolean hasRoots() {
-        return roots.newestFirst().findAny().isPresent();
+    public boolean hasRootAfter(long slot) {
+        return roots.newestFirst().takeWhile(root -> root.slot() > slot).anyMatch(root -> !roots.isStray(root));
+    }
+
+    /** Writes a root that the log does not announce. */
+    public void save(TableState state) {
+        roots.write(state);
     }
 
     /** Returns null if cleanup or a new slot overtook the replay. */

@@ -5,7 +5,7 @@ import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.log.Origin;
+import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.StateSize;
@@ -38,7 +38,6 @@ public final class Roots {
     private final @Nullable RecentObjects recent;
     private final Cache cache;
     private final Log log;
-    private final Origin origin;
 
     /** Those that were found to belong to an earlier log in the same folder. Listings leave them out. */
     private final Set<RootName> strays = ConcurrentHashMap.newKeySet();
@@ -68,7 +67,6 @@ public final class Roots {
 
     public Roots(Storage storage, Log log) {
         this.log = log;
-        this.origin = log.origin();
         this.recent = storage.recent();
         this.store = storage.store();
         this.cache = storage.resources().cache();
@@ -80,10 +78,13 @@ public final class Roots {
             throw new IllegalArgumentException("a root must have the log's layout");
         }
         TableState root = state.withUpkeep(state.upkeep().checkpointed(state.version(), state.slot()));
-        origin.publish(RootName.of(root).objectName(), Envelope.ROOT.seal(root, origin.known()), () -> {
-            log.checkCopy(state.slot(), state::isSequencedBy);
-            log.requireBase(state.slot(), state::mayEndWith);
-        });
+        // One that is held up after this check is not served either, since loading makes the same.
+        SlotId last = new SlotId(state.slot(), state.stamp());
+        if (!log.holdsOrHasPassed(last)) {
+            log.binding().requireInForce();
+            throw Log.lacks(last);
+        }
+        Envelope.ROOT.create(store, RootName.of(root).objectName(), root);
         return root;
     }
 
@@ -103,7 +104,7 @@ public final class Roots {
         if (!RootName.of(root).equals(name)) {
             throw new CorruptException(name.objectName(), "it is the root of another version");
         }
-        if (origin.disowns(bytes)) {
+        if (log.strays().include(bytes)) {
             strays.add(name);
             throw new CorruptException(name.objectName(), "it belongs to an earlier table whose folder was removed");
         }

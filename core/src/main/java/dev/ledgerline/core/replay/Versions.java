@@ -29,6 +29,7 @@ public final class Versions {
     private final RetentionClock clock;
     private final LogStart start;
     private final StoreDates dates;
+    private final VacuumWitnesses witnesses;
     private volatile @Nullable Landmark lastDated;
     private volatile @Nullable Landmark retained;
 
@@ -37,6 +38,7 @@ public final class Versions {
 
     public Versions(Log log, Roots roots, StoreDates dates, RetentionClock clock) {
         this.dates = dates;
+        this.witnesses = new VacuumWitnesses(dates.logFolder());
         this.log = log;
         this.start = new LogStart(log, roots);
         this.clock = clock;
@@ -44,6 +46,10 @@ public final class Versions {
 
     public RetentionClock clock() {
         return clock;
+    }
+
+    public VacuumWitnesses witnesses() {
+        return witnesses;
     }
 
     /** {@code head} with the floor at which its log really begins, as far as this process has found out. */
@@ -82,12 +88,24 @@ public final class Versions {
         if (version < head.version() && hasExpired(head, version)) {
             throw expired("Version " + version, head);
         }
+        requireUnvacuumed(head, version);
     }
 
     /** The same for the version of {@code state}. One that was made within the period needs no search of the log. */
     public void requireRetained(TableState head, TableState state) {
         if (state.version() < head.version() && state.timeMillis() < cutoffMillis(head)) {
             requireRetained(head, state.version());
+        }
+        requireUnvacuumed(head, state.version());
+    }
+
+    private void requireUnvacuumed(TableState head, long version) {
+        if (version < head.version() && version < witnesses.oldestVersion(head)) {
+            throw new LedgerlineException(
+                    ErrorCode.VERSION_EXPIRED,
+                    "Vacuum may have deleted files of version " + version
+                            + " before the bucket was set back. Read version " + witnesses.oldestVersion(head)
+                            + " or a newer one.");
         }
     }
 

@@ -23,6 +23,9 @@ public final class Feed {
     /** Longer than a full collection of a small heap, since a reader that gives up may cost the sequencer its marker. */
     private static final Duration PATIENCE = Duration.ofMillis(600);
 
+    /** In a directory the answer only spares a listing. */
+    private static final Duration LOCAL_PATIENCE = Duration.ofMillis(50);
+
     private final TableLog table;
     private final Head head;
     private final StoreProof proof;
@@ -32,6 +35,8 @@ public final class Feed {
 
     /** The sequencer that last gave no answer in time. Reads do not wait for it again until it has given one. */
     private volatile Entry.@Nullable Fence missed;
+
+    private volatile Entry.@Nullable Fence askedBefore;
 
     /** Reaches {@link #answer} in another process. */
     public interface Line {
@@ -72,7 +77,8 @@ public final class Feed {
         if (sequencer == null
                 || sequencer.term() != question.term()
                 || !isFromThisStore(question)
-                || !sequencer.knowsEnd()) {
+                || !sequencer.knowsEnd()
+                || head.isStopped()) {
             return new byte[0];
         }
         RecentSlots recent = sequencer.recent();
@@ -93,7 +99,7 @@ public final class Feed {
     public void retry() {
         TableState known = head.peek();
         Entry.Fence sequencer = known.sequencer();
-        if (sequencer != null && sequencer.equals(missed) && head.marker().isInForce(sequencer)) {
+        if (sequencer != null && sequencer.equals(missed) && !head.marker().isGone(sequencer)) {
             ask(known);
         }
     }
@@ -130,14 +136,19 @@ public final class Feed {
         Entry.Fence sequencer = Objects.requireNonNull(known.sequencer());
         byte[] answer = answerOf(sequencer, known.slot());
         long last = answer.length == 0 ? -1 : follow(sequencer, answer);
-        missed = last < 0 ? sequencer : null;
+        // The first question also proves the store and opens a connection, often in two cold processes.
+        missed = last < 0 && sequencer.equals(askedBefore) ? sequencer : null;
+        askedBefore = sequencer;
         return last;
     }
 
     private byte[] answerOf(Entry.Fence sequencer, long after) {
         try {
             long term = sequencer.term();
-            return line.ask(sequencer.address(), () -> new Question(term, after, proof.present(term)), PATIENCE);
+            return line.ask(
+                    sequencer.address(),
+                    () -> new Question(term, after, proof.present(term)),
+                    table.storage().store().isRemote() ? PATIENCE : LOCAL_PATIENCE);
         } catch (StoreException e) {
             // A store that takes no write can still be probed.
             return new byte[0];
@@ -149,7 +160,7 @@ public final class Feed {
             SlotBatch batch = SlotBatch.decode(answer);
             TableState known = head.peek();
             // A probe crosses a long gap by a root, and holds up no question meanwhile.
-            boolean isNear = batch.first() - known.slot() <= EndReader.FAR;
+            boolean isNear = batch.first() - known.slot() <= TailReader.FAR;
             TableState next = isNear && sequencer.equals(known.sequencer()) ? replay(known, batch) : known;
             // Once cleanup is to pass this process, it starts again from a root, as it would after a probe.
             if (next.slot() > known.slot() && next.upkeep().cleanup().floorSlot() <= known.slot()) {

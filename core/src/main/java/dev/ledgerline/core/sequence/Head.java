@@ -5,6 +5,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
@@ -17,9 +18,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,10 +39,10 @@ public final class Head {
     private final History history;
     private final Leadership leadership;
     private final Marker marker;
-    private final Continuity continuity;
-    private final Arrival arrival;
-    private final EndReader reader;
-    private final Servability servability;
+    private final LogCheck check;
+    private final Audit audit;
+    private final TailReader reader;
+    private final HighWatermark watermark;
     private final Combiner<Probe> probes;
     private final AtomicReference<TableState> state = new AtomicReference<>(TableState.BLANK);
 
@@ -51,7 +54,12 @@ public final class Head {
 
     /** One caller's wait for a probe. */
     private static final class Probe extends Combiner.Waiter {
+        final TailReader.@Nullable Word word;
         TableState found = TableState.BLANK;
+
+        Probe(TailReader.@Nullable Word word) {
+            this.word = word;
+        }
     }
 
     Head(Storage storage, Log log, History history, Leadership leadership) {
@@ -60,11 +68,11 @@ public final class Head {
         this.log = log;
         this.history = history;
         this.leadership = leadership;
-        this.marker = new Marker(log, platform);
-        this.continuity = new Continuity(log, history);
-        this.arrival = new Arrival(storage, log);
-        this.reader = new EndReader(storage, log, history, leadership, continuity, arrival);
-        this.servability = new Servability(
+        this.check = new LogCheck(storage, log, history);
+        this.audit = new Audit(log, history, check);
+        this.marker = new Marker(log, platform, this::isSameLogAnd);
+        this.reader = new TailReader(storage, log, history, leadership, check, marker);
+        this.watermark = new HighWatermark(
                 log, platform, marker, leadership, lastSlot::get, found -> sequencersWord.applyAsLong(found));
         this.probes = new Combiner<>(platform, this::runProbe);
     }
@@ -86,7 +94,7 @@ public final class Head {
     public <T> T ahead(Function<TableState, T> work) {
         TableState known = peek();
         Entry.Fence term = known.sequencer();
-        if (term != null && marker.isInForce(term)) {
+        if (term != null && marker.isInForce(term) && !check.isStopped()) {
             Marker.Proof proof = marker.beginProof(term);
             try {
                 long last = leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
@@ -101,7 +109,23 @@ public final class Head {
                 proof.cancel();
             }
         }
-        return work.apply(probe());
+        return work.apply(probe(storage.store().isRemote() ? null : wordAt(peek())));
+    }
+
+    /** What a read of the marker shows beside {@code isMarked}. */
+    private boolean isSameLogAnd(BooleanSupplier isMarked) {
+        return IoClass.LOG.call(
+                () -> check.allOf(isMarked, () -> log.holds(LogCheck.lastOf(peek())), () -> !log.binding()
+                        .hasSuccessor()));
+    }
+
+    private TailReader.@Nullable Word wordAt(TableState known) {
+        Entry.Fence term = known.sequencer();
+        if (term == null || marker.isGone(term)) {
+            return null;
+        }
+        long last = leads(known) ? lastSlot.get() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
+        return last < 0 ? null : new TailReader.Word(term, last);
     }
 
     private long ownWord() {
@@ -127,12 +151,16 @@ public final class Head {
 
     /** Lets this process read a store in which it may not delete a marker. */
     public void serveNoClients() {
-        servability.serveNoClients();
+        watermark.serveNoClients();
     }
 
     /** Like {@link #current}, without resting on a marker. Callers that wait together share a probe. */
     public TableState probe() {
-        Probe probe = new Probe();
+        return probe(null);
+    }
+
+    private TableState probe(TailReader.@Nullable Word word) {
+        Probe probe = new Probe(word);
         if (!Trace.get(Phase.PROOF, () -> probes.await(probe))) {
             throw LockWaits.tooLong("catching up with the log");
         }
@@ -141,33 +169,43 @@ public final class Head {
 
     /** The state at the end of the log. It may be ahead of the sequencer, so only a takeover may rest on it. */
     public TableState look() {
-        return reader.inTurnIfAbsent(sinceLastMove(), () -> look(false));
+        return reader.inTurnIfAbsent(sinceLastMove(), this::lookNow);
     }
 
-    /** Like {@link #look}, for writing a fence: it does all that can be done to tell the end of the log from a hole. */
+    /** Like {@link #look}, for writing a fence, which must not bury a loss that another process has seen. */
     TableState survey() {
-        TableState end = look(true);
-        log.requireBase(end.slot(), end::mayEndWith);
-        return end;
+        AtomicReference<TableState> end = new AtomicReference<>(TableState.BLANK);
+        check.together(() -> end.set(lookNow()), check::heedNotices);
+        return Objects.requireNonNull(end.get());
     }
 
-    /** Whether the table's folder was removed. This head then refuses everything, and the table must be opened anew. */
-    public boolean isAbandoned() {
-        return log.origin().isGone();
+    /**
+     * Lists the log now, and stops the table if it lacks a slot.
+     *
+     * @throws CorruptException if the table is stopped
+     */
+    public void audit() {
+        audit.run(peek(), true);
     }
 
-    /** Whether the folder may be a copy that is not yet whole, so that only somebody's request may take it over. */
-    public boolean mayBeHalfCopied() {
-        return arrival.mayBeUnfinished(peek());
-    }
-
-    private TableState look(boolean mustSurvey) {
+    /** The same for background work, in which a follower leaves the listings to the sequencer. */
+    public void auditAsUsual() {
         TableState known = peek();
-        TableState end = reader.readToEnd(known, mustSurvey);
-        if (end.slot() > known.slot() && servability.isServable(end)) {
+        audit.run(known, known.sequencer() == null || leads(known));
+    }
+
+    private TableState lookNow() {
+        TableState known = peek();
+        TableState end = reader.readToEnd(known, null);
+        if (end.slot() > known.slot() && watermark.isServable(end)) {
             offer(known, end);
         }
         return end;
+    }
+
+    /** Whether the log is known to lack a slot that some process has seen. Reads nothing. */
+    public boolean isStopped() {
+        return check.isStopped();
     }
 
     /** How long ago this process last learned of a new slot. */
@@ -214,8 +252,12 @@ public final class Head {
         return marker;
     }
 
-    Continuity continuity() {
-        return continuity;
+    LogCheck check() {
+        return check;
+    }
+
+    History history() {
+        return history;
     }
 
     long lastSlot() {
@@ -243,7 +285,7 @@ public final class Head {
 
     /** {@code next} may be a few slots behind the state that it replaces, which the next probe makes up for. */
     private void replace(TableState next) {
-        servability.makeServable(next);
+        watermark.makeServable(next);
         lastSlot.accumulateAndGet(next.slot(), Math::max);
         probes.alone("catching up with the log", () -> state.set(next));
     }
@@ -251,10 +293,22 @@ public final class Head {
     private void runProbe() {
         List<Probe> waiting = probes.takeAll();
         probes.serve(waiting, Head::failedToRead, () -> {
-            catchUp();
+            catchUp(wordFor(waiting));
             TableState found = peek();
             waiting.forEach(probe -> probe.found = found);
         });
+    }
+
+    /** The latest word serves all, if each has had one from the same term. */
+    private static TailReader.@Nullable Word wordFor(List<Probe> waiting) {
+        TailReader.Word latest = null;
+        for (Probe probe : waiting) {
+            if (probe.word == null || (latest != null && !latest.term().equals(probe.word.term()))) {
+                return null;
+            }
+            latest = latest != null && latest.lastSlot() > probe.word.lastSlot() ? latest : probe.word;
+        }
+        return latest;
     }
 
     static LedgerlineException failedToRead() {
@@ -262,15 +316,15 @@ public final class Head {
     }
 
     /** The end that the first reading finds is far enough, however the log has grown by the time that a state has it. */
-    private void catchUp() {
+    private void catchUp(TailReader.@Nullable Word word) {
         record Reading(TableState known, TableState end) {}
         long needed = Long.MAX_VALUE;
         do {
             Reading reading = reader.inTurnIfAbsent(sinceLastMove(), () -> {
                 TableState known = peek();
-                return new Reading(known, reader.readToEnd(known, false));
+                return new Reading(known, reader.readToEnd(known, word));
             });
-            servability.makeServable(reading.end);
+            watermark.makeServable(reading.end);
             if (offer(reading.known, reading.end)) {
                 return;
             }

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +30,8 @@ final class Marker {
 
     private final Log log;
     private final Platform platform;
+    private final Predicate<BooleanSupplier> withOtherChecks;
     private volatile Entry.@Nullable Fence gone;
-
-    private volatile @Nullable Sighting seen;
-
-    private record Sighting(Entry.Fence term, long nanos) {}
 
     // Guarded by this.
     private final List<Proof> waiting = new ArrayList<>();
@@ -56,13 +55,24 @@ final class Marker {
         /** Whether the marker existed at some moment after this proof began. False if the store does not tell. Call it once. */
         boolean await() {
             long deadline = platform.nanoTime() + PATIENCE.toNanos();
-            while (!settled.tryAcquire() && !platform.acquire(settled, readIfDue(term))) {
+            while (!settled.tryAcquire() && !platform.acquire(settled, readIfNeeded())) {
                 if (platform.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
                     cancel();
                     break;
                 }
             }
             return holds;
+        }
+
+        /** A read that has begun since will do, unless it is overdue. Returns how long to wait. */
+        private Duration readIfNeeded() {
+            synchronized (Marker.this) {
+                long leftNanos = startedNanos + Math.max(LEAST_SPACING_NANOS, 2 * usualNanos) - platform.nanoTime();
+                if (reads > readsBefore && leftNanos > 0) {
+                    return Duration.ofNanos(leftNanos);
+                }
+            }
+            return readIfDue(term);
         }
 
         void cancel() {
@@ -72,20 +82,30 @@ final class Marker {
         }
     }
 
-    Marker(Log log, Platform platform) {
+    /** @param withOtherChecks runs a read of the marker beside the other checks of a proof, and tells if all hold */
+    Marker(Log log, Platform platform, Predicate<BooleanSupplier> withOtherChecks) {
         this.log = log;
         this.platform = platform;
+        this.withOtherChecks = withOtherChecks;
     }
 
-    /** Whether the term has a marker, for all that this process knows. */
+    /** Whether reads may take the word of the term's sequencer without a probe, for all that this process knows. */
     boolean isInForce(Entry.@Nullable Fence term) {
-        return term != null && term.marked() && !term.equals(gone);
+        return term != null && term.marked() && !isGone(term);
     }
 
-    /** Whether the term's marker is known to have existed at some moment of the last {@code period}. */
-    boolean wasSeenWithin(Duration period, Entry.Fence term) {
-        Sighting last = seen;
-        return last != null && last.term.equals(term) && platform.nanoTime() - last.nanos < period.toNanos();
+    /** Reads nothing. */
+    boolean isGone(Entry.Fence term) {
+        return term.equals(gone);
+    }
+
+    /** Asks the store, unless the marker is known to be gone. */
+    boolean exists(Entry.Fence term) {
+        if (!isGone(term) && log.markers().exists(term.term())) {
+            return true;
+        }
+        gone = term;
+        return false;
     }
 
     Proof beginProof(Entry.Fence term) {
@@ -98,9 +118,9 @@ final class Marker {
         return proof;
     }
 
-    /** Deletes the term's marker, if it has one, so that no later read takes its sequencer's word. */
+    /** Deletes the term's marker, so that no later read takes its sequencer's word. */
     void revoke(Entry.@Nullable Fence term) {
-        if (term != null && term.marked()) {
+        if (term != null) {
             log.markers().delete(term.term());
             gone = term;
         }
@@ -130,12 +150,7 @@ final class Marker {
         long startNanos = platform.nanoTime();
         boolean exists = false;
         try {
-            exists = log.markers().exists(term.term());
-            if (exists) {
-                seen = new Sighting(term, startNanos);
-            } else {
-                gone = term;
-            }
+            exists = withOtherChecks.test(() -> exists(term));
         } catch (LedgerlineException e) {
             // Those who waited probe the log instead, and report the store's trouble if it lasts.
         } finally {

@@ -2,8 +2,10 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
@@ -39,7 +41,7 @@ public final class Sequencer {
 
     private final Log log;
     private final Head head;
-    private final Footing footing;
+    private final WriteCheck check;
     private final Leadership leadership;
     private final Entry.Fence fence;
     private final Transitions transitions;
@@ -48,25 +50,25 @@ public final class Sequencer {
 
     // Guarded by this, which is never held across a call to the store or to a proposal.
     private final Deque<Ticket> queue = new ArrayDeque<>();
-    private final Deque<Flight> flights = new ArrayDeque<>();
+    private final Deque<InFlightSlot> flights = new ArrayDeque<>();
     private boolean drafting;
     private boolean ended;
     private long lastSent;
-    private long lastConfirmed;
+    private SlotId confirmed;
     private long usualWriteNanos;
     private Forgetting forgetting = Forgetting.NONE;
 
-    /** @param lastFence the slot that the takeover ended with */
-    Sequencer(Storage storage, Log log, Head head, Leadership leadership, Entry.Fence fence, long lastFence) {
+    /** @param start the state that the takeover ended with */
+    Sequencer(Storage storage, Log log, Head head, Leadership leadership, Entry.Fence fence, TableState start) {
         this.log = log;
         this.head = head;
-        this.footing = new Footing(storage, log, head, fence);
+        this.check = new WriteCheck(storage, log, head, fence, start.slot());
         this.leadership = leadership;
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);
         this.platform = storage.platform();
-        this.lastSent = lastFence;
-        this.lastConfirmed = lastFence;
+        this.lastSent = start.slot();
+        this.confirmed = LogCheck.lastOf(start);
     }
 
     public long term() {
@@ -120,12 +122,12 @@ public final class Sequencer {
 
     /** False once a slot has been in flight for so long that a reader who cannot delete the marker may have served it. */
     synchronized boolean knowsEnd() {
-        Flight oldest = flights.peek();
+        InFlightSlot oldest = flights.peek();
         return oldest == null || platform.nanoTime() - oldest.sentNanos < WORD_LASTS.toNanos();
     }
 
     synchronized boolean hasBeenStuckFor(Duration period) {
-        Flight oldest = flights.peek();
+        InFlightSlot oldest = flights.peek();
         return oldest != null
                 && oldest.slot != null
                 && platform.nanoTime() - oldest.sentNanos > period.toNanos()
@@ -203,16 +205,16 @@ public final class Sequencer {
         return flights.element().draft.base() == head.peek();
     }
 
-    private synchronized @Nullable Flight inDoubt() {
+    private synchronized @Nullable InFlightSlot inDoubt() {
         return flights.stream()
-                .filter(flight -> flight.outcome == Flight.Outcome.IN_DOUBT)
+                .filter(flight -> flight.outcome == InFlightSlot.Outcome.IN_DOUBT)
                 .findFirst()
                 .orElse(null);
     }
 
     /** For the thread that has taken the turn, which it gives up before it waits for the store. */
     private void writeSlot() {
-        Flight flight = null;
+        InFlightSlot flight = null;
         try {
             flight = draft();
         } catch (RuntimeException e) {
@@ -228,12 +230,16 @@ public final class Sequencer {
         }
     }
 
-    private @Nullable Flight draft() {
+    private @Nullable InFlightSlot draft() {
         settleDoubts();
         pace();
         TableState base = base();
         if (base == null) {
             return null;
+        }
+        if (!mayFollow()) {
+            end();
+            throw new NotSequencerException();
         }
         Draft draft = new Draft(transitions, base, term());
         try {
@@ -249,9 +255,22 @@ public final class Sequencer {
         return draft.tickets().isEmpty() ? null : launch(draft);
     }
 
+    /** A request goes back to its sender, which finds out for itself what has become of a table that has ended. */
+    private boolean mayFollow() {
+        SlotId last;
+        synchronized (this) {
+            last = confirmed;
+        }
+        try {
+            return check.mayFollow(last);
+        } catch (TableEndedException e) {
+            return false;
+        }
+    }
+
     /** Nothing is drafted on a slot that may or may not land. */
     private void settleDoubts() {
-        for (Flight flight = inDoubt(); flight != null; flight = inDoubt()) {
+        for (InFlightSlot flight = inDoubt(); flight != null; flight = inDoubt()) {
             land(flight, flight.sendOnce(), null);
         }
     }
@@ -297,11 +316,11 @@ public final class Sequencer {
         Ticket next = queue.peek();
         boolean mustWait = next != null
                 && next.proposal.opensSlot()
-                && (!draft.isEmpty() || draft.base().slot() > lastConfirmed);
+                && (!draft.isEmpty() || draft.base().slot() > confirmed.number());
         return mustWait || draft.isFull() ? null : queue.poll();
     }
 
-    private synchronized @Nullable Flight launch(Draft draft) {
+    private synchronized @Nullable InFlightSlot launch(Draft draft) {
         if (ended) {
             draft.tickets().forEach(ticket -> ticket.settle(new NotSequencerException()));
             return null;
@@ -317,14 +336,14 @@ public final class Sequencer {
         if (more != null) {
             forgetting = more.after(forgetting);
         }
-        Flight flight = new Flight(draft, term(), lastConfirmed, log, footing, platform);
+        InFlightSlot flight = new InFlightSlot(draft, term(), confirmed, log, check, platform);
         flights.add(flight);
         lastSent = draft.result().slot();
         return flight;
     }
 
-    private void send(Flight flight) {
-        Flight.Outcome outcome = Flight.Outcome.IN_DOUBT;
+    private void send(InFlightSlot flight) {
+        InFlightSlot.Outcome outcome = InFlightSlot.Outcome.IN_DOUBT;
         RuntimeException failure = null;
         try {
             outcome = flight.send();
@@ -335,15 +354,15 @@ public final class Sequencer {
         }
     }
 
-    private void land(Flight flight, Flight.Outcome outcome, @Nullable RuntimeException failure) {
+    private void land(InFlightSlot flight, InFlightSlot.Outcome outcome, @Nullable RuntimeException failure) {
         List<Runnable> answers = new ArrayList<>();
         synchronized (this) {
             long tookNanos = platform.nanoTime() - flight.sentNanos;
             flight.outcome = outcome;
-            if (outcome == Flight.Outcome.IN_DOUBT && flight.slot == null) {
+            if (outcome == InFlightSlot.Outcome.IN_DOUBT && flight.slot == null) {
                 answers.add(answer(flight, Objects.requireNonNullElseGet(failure, Head::failedToRead)));
                 flights.remove(flight);
-            } else if (outcome == Flight.Outcome.IN_DOUBT) {
+            } else if (outcome == InFlightSlot.Outcome.IN_DOUBT) {
                 String cause = failure == null ? "the coordinator failed" : String.valueOf(failure.getMessage());
                 flights.stream()
                         .dropWhile(earlier -> !earlier.equals(flight))
@@ -360,7 +379,7 @@ public final class Sequencer {
 
     private void confirmInOrder(List<Runnable> answers) {
         while (!flights.isEmpty()) {
-            Flight first = flights.element();
+            InFlightSlot first = flights.element();
             switch (first.outcome) {
                 case PENDING, IN_DOUBT -> {
                     return;
@@ -371,9 +390,9 @@ public final class Sequencer {
                     for (int left = first.slot == null ? 1 : flights.size(); left > 0; left--) {
                         answers.add(answer(
                                 flights.remove(),
-                                first.outcome == Flight.Outcome.LOST
+                                first.outcome == InFlightSlot.Outcome.LOST
                                         ? new NotSequencerException()
-                                        : outcomeUnknown("another coordinator took over meanwhile")));
+                                        : outcomeUnknown(first.doubt)));
                     }
                     end();
                 }
@@ -381,16 +400,16 @@ public final class Sequencer {
         }
     }
 
-    private void confirm(Flight flight, List<Runnable> answers) {
+    private void confirm(InFlightSlot flight, List<Runnable> answers) {
         if (flight.slot != null) {
-            lastConfirmed = flight.slot.number();
-            recent.add(lastConfirmed, flight.bytes());
+            confirmed = LogCheck.lastOf(flight.draft.result());
+            recent.add(confirmed.number(), flight.bytes());
             head.offer(flight.draft.base(), flight.draft.result());
         }
         answers.add(answer(flight, null));
     }
 
-    private Runnable answer(Flight flight, @Nullable RuntimeException instead) {
+    private Runnable answer(InFlightSlot flight, @Nullable RuntimeException instead) {
         List<Ticket> tickets = flight.takeTickets();
         long writeNanos = platform.nanoTime() - flight.sentNanos;
         return () -> tickets.forEach(ticket -> {

@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.replay.VacuumWitnesses;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.snapshot.Storage;
@@ -80,8 +81,8 @@ public final class Takeover {
         if (own == null
                 || !leadership.leads(state)
                 || leadership.isResigning()
-                || !wantsMarker(own.address())
-                || head.marker().isInForce(own)) {
+                || own.address().isEmpty()
+                || !head.marker().isGone(own)) {
             return;
         }
         if (!own.equals(unmarked)) {
@@ -137,10 +138,6 @@ public final class Takeover {
                 && (leadership.leads(known) || !Objects.equals(known.sequencer(), seen.sequencer()));
     }
 
-    private boolean wantsMarker(String address) {
-        return storage.store().isRemote() && !address.isEmpty();
-    }
-
     private void succeed(Entry.@Nullable Fence predecessor, String address) {
         TableState state = head.survey();
         log.binding().yieldTo(state.successor());
@@ -153,17 +150,19 @@ public final class Takeover {
             log.markers().deleteAllBut(predecessor.term());
         }
         AtomicReference<Entry.@Nullable Fence> own = new AtomicReference<>();
-        List<Runnable> markers =
-                List.of(() -> head.marker().revoke(predecessor), () -> own.set(newTerm(predecessor, address)));
+        List<Runnable> markers = List.of(
+                () -> head.marker().revoke(predecessor),
+                () -> own.set(newTerm(predecessor, address)),
+                () -> new VacuumWitnesses(storage.store()).ensureOne(state));
         storage.resources().cores().forEachBlocking(markers.size(), i -> markers.get(i)
                 .run());
         Entry.Fence fence = Objects.requireNonNull(own.get());
         if (predecessor != null) {
             leadership.end(predecessor.term());
         }
-        long last = fence(state, fence);
-        if (last >= 0) {
-            leadership.begin(new Sequencer(storage, log, head, leadership, fence, last));
+        TableState fenced = fence(state, fence);
+        if (fenced != null) {
+            leadership.begin(new Sequencer(storage, log, head, leadership, fence, fenced));
             LOG.info(
                     "Sequencing {} from version {}",
                     storage.store().location(),
@@ -175,22 +174,23 @@ public final class Takeover {
 
     /** Draws another term if the store leaves the marker of the first in doubt. */
     private Entry.Fence newTerm(Entry.@Nullable Fence predecessor, String address) {
-        for (int attempt = 0; attempt < MARKER_ATTEMPTS && wantsMarker(address); attempt++) {
+        boolean givesWord = storage.store().isRemote() && !address.isEmpty();
+        for (int attempt = 1; ; attempt++) {
             long term = platform.randomLong();
             try {
                 log.markers().create(term);
-                return new Entry.Fence(term, address, true, true);
+                return new Entry.Fence(
+                        term, address, givesWord, givesWord || (predecessor != null && predecessor.wide()));
             } catch (StoreException e) {
-                if (attempt == MARKER_ATTEMPTS - 1) {
+                if (attempt == MARKER_ATTEMPTS) {
                     throw e;
                 }
             }
         }
-        return new Entry.Fence(platform.randomLong(), address, false, predecessor != null && predecessor.wide());
     }
 
-    /** Fences as many slots as any predecessor can have had in flight. Returns the last, or -1 if others won. */
-    private long fence(TableState start, Entry.Fence fence) {
+    /** Fences as many slots as any predecessor can have had in flight. Returns the state after them, or null if others won. */
+    private @Nullable TableState fence(TableState start, Entry.Fence fence) {
         TableState state = start;
         int span = fence.wide() ? Log.MAX_IN_FLIGHT : 1;
         int reach = 0;
@@ -217,13 +217,13 @@ public final class Takeover {
                 if (head.peek().slot() < state.slot()) {
                     head.probe();
                 }
-                return state.slot();
+                return state;
             } else if (!isLast && !Objects.equals(state.sequencer(), start.sequencer())) {
                 break;
             }
         }
         head.probe();
-        return -1;
+        return null;
     }
 
     /** How many slots up to {@code last} begin with {@code fence} and hold no other fence. */

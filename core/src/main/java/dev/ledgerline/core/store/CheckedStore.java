@@ -32,12 +32,6 @@ public final class CheckedStore extends ForwardingStore {
     }
 
     @Override
-    public boolean createGuarded(String name, ByteBuffer content, Runnable guard) {
-        check.require();
-        return inner.createGuarded(name, content, guard);
-    }
-
-    @Override
     public void createOnce(String name, ByteBuffer content) {
         check.require();
         inner.createOnce(name, content);

@@ -22,7 +22,8 @@ public final class CorruptException extends LedgerlineException {
     public CorruptException(String objectName, String problem, @Nullable Throwable cause) {
         super(
                 ErrorCode.CORRUPT,
-                "The stored object " + objectName + " is damaged: " + problem + ". Restore it from a backup.",
+                "The stored object " + objectName + " is damaged: " + problem
+                        + ". Put it back from a copy, or replace the table with `ledgerline recover --replace`.",
                 cause);
         this.objectName = objectName;
         this.problem = problem;

@@ -146,16 +146,6 @@ final class FolderStore implements Store {
     }
 
     @Override
-    public Deletion aimAt(List<String> names) {
-        return parent.aimAt(names.stream().map(name -> prefix + name).toList());
-    }
-
-    @Override
-    public OptionalLong arrivedMillis(String name) {
-        return parent.arrivedMillis(prefix + name);
-    }
-
-    @Override
     public boolean keepsVersions() {
         return parent.keepsVersions();
     }

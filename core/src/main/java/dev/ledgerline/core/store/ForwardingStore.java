@@ -115,21 +115,6 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
-    public Deletion aimAt(List<String> names) {
-        return inner.aimAt(names);
-    }
-
-    @Override
-    public OptionalLong arrivedMillis(String name) {
-        return inner.arrivedMillis(name);
-    }
-
-    @Override
-    public @Nullable Object folderIdentity() {
-        return inner.folderIdentity();
-    }
-
-    @Override
     public boolean keepsVersions() {
         return inner.keepsVersions();
     }

@@ -122,18 +122,6 @@ public final class ScheduledStore extends ForwardingStore {
     }
 
     @Override
-    public Deletion aimAt(List<String> names) {
-        String first = names.isEmpty() ? "" : names.get(0);
-        Deletion aimed = once(first, 0, () -> inner.aimAt(names));
-        return aimed.through(deleting -> once(first, 0, deleting));
-    }
-
-    @Override
-    public OptionalLong arrivedMillis(String name) {
-        return hedged(name, Kind.READ, 0, () -> inner.arrivedMillis(name));
-    }
-
-    @Override
     public OptionalLong clockMillis(String prefix) {
         return hedged(prefix, Kind.LIST, 0, () -> inner.clockMillis(prefix));
     }

@@ -44,15 +44,6 @@ public interface Store {
         }
     }
 
-    /**
-     * Like {@link #create}, unless {@code guard} throws. A directory runs it once the content is in the object's folder,
-     * so that the object cannot appear in a folder that has taken that one's place since.
-     */
-    default boolean createGuarded(String name, ByteBuffer content, Runnable guard) {
-        guard.run();
-        return create(name, content);
-    }
-
     /** Begins a large object, whose name nobody else uses. It appears whole or not at all. */
     Upload upload(String name);
 
@@ -107,14 +98,6 @@ public interface Store {
     boolean delete(List<String> names);
 
     /**
-     * Prepares a delete of the objects that have these names now. However late it runs, it spares those of a folder that
-     * has been removed and made again since, as far as the store offers a way to tell them.
-     */
-    default Deletion aimAt(List<String> names) {
-        return () -> delete(names);
-    }
-
-    /**
      * What the store's own clock shows, up to a second behind, or empty if it does not tell. Costs a request.
      *
      * @param prefix where to ask, since access may be limited to some folder: empty, or with a closing slash
@@ -126,16 +109,6 @@ public interface Store {
     /** When an object was stored, by that clock. Empty if it is absent, or if the store does not tell. */
     default OptionalLong storedMillis(String name) {
         return OptionalLong.empty();
-    }
-
-    /** Like {@link #storedMillis}, but no tool that copies the object can carry this date over. */
-    default OptionalLong arrivedMillis(String name) {
-        return storedMillis(name);
-    }
-
-    /** Tells this store's folder from any other that exists. Null if it is absent, or if the store has no real folders. */
-    default @Nullable Object folderIdentity() {
-        return null;
     }
 
     /** With its request's head, content up to this size leaves in one write to the socket, also with TLS. More may take another way. */

@@ -245,6 +245,7 @@ public final class Ledger implements AutoCloseable {
         migrate();
         checkContact();
         follow();
+        tables.all().forEach(table -> table.maintenance().audit(openCount()));
         watch();
         tend();
         clean();

@@ -64,6 +64,7 @@ public final class Maintenance implements AutoCloseable {
                         maintenance -> maintenance.warm(RunKeeper.Kind.RESULTS)),
                 kind("follow", 8, FOLLOW_EVERY, this::follow),
                 every("watch", 8, Duration.ofMillis(250), TableMaintenance::watch),
+                every("audit", 2, Duration.ofMillis(500), maintenance -> maintenance.audit(ledger.openCount())),
                 every("tend", 2, Duration.ofMillis(500), TableMaintenance::tend),
                 every("clean", 2, Duration.ofSeconds(1), TableMaintenance::clean));
     }

@@ -233,9 +233,6 @@ final class NameChanges {
             return new Holder(
                     record, table, table.log().served(table.log().head().current()), null);
         } catch (LedgerlineException e) {
-            if (e.code() != ErrorCode.CORRUPT && table.log().head().isAbandoned()) {
-                throw new TableEndedException(name);
-            }
             requireDamage(e);
             return new Holder(record, table, null, e);
         }

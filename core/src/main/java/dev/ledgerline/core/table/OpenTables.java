@@ -306,7 +306,7 @@ final class OpenTables {
     }
 
     private static boolean hasEnded(OpenTable table) {
-        return table.log().binding().hasEnded() || table.log().head().isAbandoned();
+        return table.log().binding().hasEnded();
     }
 
     private synchronized void remove(OpenTable table) {

@@ -279,11 +279,14 @@ public final class Table {
      * Checks every sum of the newest version, and compares its files with a replay of the log alone. Writes nothing.
      */
     public VerifyReport verify() {
-        Served on = resolved();
-        VerifyReport report = on.shared.verify();
-        // The pass is shared, and reads whatever the log holds by then.
-        on.table.current();
-        return report;
+        return serving(on -> {
+            VerifyReport report = on.shared.verify();
+            // The pass is shared, and reads whatever the log holds by then.
+            if (!on.table.head().isStopped()) {
+                on.table.current();
+            }
+            return report;
+        });
     }
 
     public Merges merges() {
@@ -367,9 +370,7 @@ public final class Table {
                 return work.apply(on);
             } catch (LedgerlineException e) {
                 // The folder of a table that has ended may be removed at any moment, with its seal.
-                boolean mayHaveEnded = e instanceof TableEndedException
-                        || e.code() == ErrorCode.CORRUPT
-                        || (e.code() == ErrorCode.BUSY && on.table.head().isAbandoned());
+                boolean mayHaveEnded = e instanceof TableEndedException || e.code() == ErrorCode.CORRUPT;
                 if (!mayHaveEnded || on.table.binding().isInForce()) {
                     throw e;
                 }

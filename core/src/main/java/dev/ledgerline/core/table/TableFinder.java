@@ -12,7 +12,6 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.sequence.BeingCopiedException;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
@@ -197,7 +196,7 @@ final class TableFinder {
             // A drop takes effect for all with its record, but one of format 1 or 2 has none.
             return record != null && record.placement() != null && (!record.isInPlace() || summarize(name).id != null);
         } catch (LedgerlineException e) {
-            if (e.code() == ErrorCode.BUSY && !(e instanceof BeingCopiedException)) {
+            if (e.code() == ErrorCode.BUSY) {
                 throw e;
             }
             return true;

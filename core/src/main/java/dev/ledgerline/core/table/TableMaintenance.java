@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
 final class TableMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(TableMaintenance.class);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
+    private static final Duration AUDITS_APART = Duration.ofSeconds(2);
+    private static final Duration IDLE_AUDITS_APART = Duration.ofSeconds(10);
     private static final Duration CHECK_ROOT_EVERY = Duration.ofSeconds(30);
 
     private final Store root;
@@ -49,6 +51,9 @@ final class TableMaintenance {
 
     /** Where the log stood when a takeover last found the store full. */
     private volatile long fullAtSlot = Long.MIN_VALUE;
+
+    private volatile long auditedSlot = -1;
+    private volatile long auditedNanos;
 
     TableMaintenance(
             Store root,
@@ -67,6 +72,7 @@ final class TableMaintenance {
         this.recovery = recovery;
         this.keeper = keeper;
         this.hasPeers = !peers.self().isEmpty();
+        this.auditedNanos = table.storage().platform().nanoTime();
         this.watch = new SequencerWatch(table, router, peers);
     }
 
@@ -91,11 +97,26 @@ final class TableMaintenance {
             feed.retry();
             TableState state = table.served(table.head().current());
             // Only the sequencer can publish a way around damage.
-            if (state.upkeep().hasDiverged() && hasPeers && !table.head().mayBeHalfCopied()) {
+            if (state.upkeep().hasDiverged() && hasPeers) {
                 router.takeOver(state);
             }
             return true;
         });
+    }
+
+    /** Looks for lost slots, if it is time to. However many tables are idle, few are audited each second. */
+    void audit(int openTables) {
+        long slot = table.head().peek().slot();
+        long nowNanos = table.storage().platform().nanoTime();
+        Duration period = slot == auditedSlot ? IDLE_AUDITS_APART.multipliedBy(1 + openTables / 10) : AUDITS_APART;
+        if (slot >= 0 && nowNanos - auditedNanos >= period.toNanos()) {
+            auditedSlot = slot;
+            auditedNanos = nowNanos;
+            round("audit", () -> {
+                table.head().auditAsUsual();
+                return true;
+            });
+        }
     }
 
     void tend() {

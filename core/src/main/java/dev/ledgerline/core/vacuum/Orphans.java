@@ -52,7 +52,8 @@ final class Orphans {
             }
             round(noted, state, dryRun, delete);
             if (!dryRun) {
-                new OwnFolder(table.log().origin(), dataFiles).delete(overdue.subList(0, taken));
+                table.current();
+                dataFiles.delete(overdue.subList(0, taken));
             }
             overdue = notes.overdue(nowMillis, overdue.get(taken - 1), NOTES_PER_ROUND);
         }

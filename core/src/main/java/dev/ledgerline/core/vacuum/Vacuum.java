@@ -238,6 +238,9 @@ public final class Vacuum {
         }
 
         private void finish(RunRef claim, MaskedRun dead, ClaimedFiles removed) {
+            if (!dryRun) {
+                table.versions().witnesses().giveUpClaimed(table.current());
+            }
             long refusedBefore = refusedBatches.get();
             Deletes deletes = delete(dead, removed);
             if (dryRun || refusedBatches.get() > refusedBefore) {
@@ -303,7 +306,9 @@ public final class Vacuum {
                 List<String> batch =
                         names.subList(i * DELETES_AT_ONCE, Math.min(names.size(), (i + 1) * DELETES_AT_ONCE));
                 try {
-                    if (!new OwnFolder(table.log().origin(), dataFiles).delete(batch)) {
+                    // The claim holds only in this log, and only while the catalog names it.
+                    table.current();
+                    if (!dataFiles.delete(batch)) {
                         unsettled.addAll(batch);
                     }
                 } catch (LedgerlineException e) {

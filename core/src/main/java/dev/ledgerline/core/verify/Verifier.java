@@ -56,6 +56,18 @@ public final class Verifier {
      * done again from nearer the end of the log.
      */
     public static VerifyReport verify(TableLog table) {
+        try {
+            return verifyServed(table);
+        } catch (CorruptException loss) {
+            if (!table.head().isStopped()) {
+                throw loss;
+            }
+            TableState last = table.head().peek();
+            return new VerifyReport(last.version(), last.files().liveFiles(), 0, List.of(loss.detail()));
+        }
+    }
+
+    private static VerifyReport verifyServed(TableLog table) {
         for (int attempt = 0; attempt < ATTEMPTS; ) {
             TableState logged = table.current();
             TableState head = table.versions().owed(logged);

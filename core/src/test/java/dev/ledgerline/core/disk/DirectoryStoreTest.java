@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.store.AimedDeletes;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreContract;
@@ -34,12 +33,6 @@ class DirectoryStoreTest extends StoreContract {
     protected Store newStore(Resources resources) {
         root = scratch.resolve("not/yet/there");
         return Stores.open(root.toString());
-    }
-
-    @Test
-    void anAimedDeleteTakesItsObjectsAndSparesTheNextFolder() {
-        AimedDeletes.assertOnlyItsObjectsGo(store);
-        AimedDeletes.assertTheNextFolderIsSpared(store);
     }
 
     @Test

@@ -15,6 +15,7 @@ import dev.ledgerline.core.table.ManualClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +28,7 @@ class MarkerTest {
     private final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
     private final Log log =
             new Log(Storage.of(store, "t", resources.resources()), Binding.unpublished("t", Placement.inPlace("t")));
-    private final Marker marker = new Marker(log, clock);
+    private final Marker marker = new Marker(log, clock, BooleanSupplier::getAsBoolean);
 
     @AfterEach
     void close() {

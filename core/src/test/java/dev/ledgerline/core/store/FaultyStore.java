@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -40,7 +39,7 @@ public final class FaultyStore implements Store {
         final List<Runnable> lateWrites = new ArrayList<>();
         final Map<String, OptionalLong> dates = new HashMap<>();
         volatile int powerCuts;
-        volatile boolean aimsDeletes;
+        volatile boolean keepsVersions;
         volatile Supplier<OptionalLong> clock = OptionalLong::empty;
 
         Disk(MemoryStore objects) {
@@ -259,52 +258,40 @@ public final class FaultyStore implements Store {
 
     @Override
     public boolean delete(List<String> names) {
-        return delete(names, name -> true);
-    }
-
-    /** From now on an aimed delete spares the next object of its name. A store need not, so by default it does not. */
-    public void aimDeletes() {
-        disk.aimsDeletes = true;
-    }
-
-    @Override
-    public Deletion aimAt(List<String> names) {
-        if (!disk.aimsDeletes) {
-            return Store.super.aimAt(names);
-        }
-        Map<String, Object> aimed = new HashMap<>();
-        names.forEach(name -> aimed.put(name, disk.objects.identityOf(name)));
-        return () -> delete(names, name -> Objects.equals(aimed.get(name), disk.objects.identityOf(name)));
-    }
-
-    private boolean delete(List<String> names, Predicate<String> isMeant) {
         boolean settled = true;
         for (String name : names) {
-            while (!tryDelete(name, isMeant)) {
+            while (!tryDelete(name)) {
                 settled = false;
             }
         }
         return settled;
     }
 
-    private boolean tryDelete(String name, Predicate<String> isMeant) {
+    private boolean tryDelete(String name) {
         try {
-            step(Kind.DELETE, name, () -> remove(name, isMeant));
+            step(Kind.DELETE, name, () -> remove(name));
             return true;
         } catch (LateWrite late) {
             synchronized (disk) {
-                disk.lateWrites.add(() -> remove(name, isMeant));
+                disk.lateWrites.add(() -> remove(name));
             }
             return false;
         }
     }
 
-    private boolean remove(String name, Predicate<String> isMeant) {
-        if (!isMeant.test(name)) {
-            return false;
-        }
+    private boolean remove(String name) {
         disk.objects.delete(List.of(name));
         return disk.unsynced.remove(name);
+    }
+
+    /** From now on it says that it is a versioned bucket, for all processes. */
+    public void keepVersions() {
+        disk.keepsVersions = true;
+    }
+
+    @Override
+    public boolean keepsVersions() {
+        return disk.keepsVersions;
     }
 
     /** Gives the store a clock, for all processes. */

@@ -17,6 +17,7 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
@@ -249,7 +250,11 @@ final class Cluster implements AutoCloseable {
         public byte[] slotsAfter(String peer, String table, Feed.Question question, Duration patience) {
 
             feedPatience = patience;
-            return feedLink.carry(() -> at(peer).slotsAfter(table, question));
+            try {
+                return feedLink.carry(() -> at(peer).slotsAfter(table, question));
+            } catch (SimulatedCrash dead) {
+                return new byte[0];
+            }
         }
 
         private Ledger at(String peer) {

@@ -41,16 +41,13 @@ class FeedRacesTest {
     }
 
     @Test
-    void aReadCostsOneReadOfTheMarkerAndTheSequencerNone() {
+    void aReadCostsItsThreeChecksAndTheSequencerNothing() {
         sequencer.append(4);
         List<StoreStep> ofFollower = follower.store.recordSteps();
         List<StoreStep> ofSequencer = sequencer.store.recordSteps();
 
         assertThat(follower.version()).isEqualTo(5);
-        assertThat(ofFollower)
-                .filteredOn(step -> step.kind() != Kind.ANSWER)
-                .singleElement()
-                .matches(Kind.READ.of("terms/"));
+        assertOnlyChecks(ofFollower);
         assertThat(ofSequencer).isEmpty();
     }
 
@@ -183,7 +180,7 @@ class FeedRacesTest {
 
         List<StoreStep> steps = follower.store.recordSteps();
         follower.version();
-        assertThat(steps).isNotEmpty().allMatch(step -> step.name().contains("terms/"));
+        assertOnlyChecks(steps);
     }
 
     @Test
@@ -245,7 +242,7 @@ class FeedRacesTest {
         follower.ledger.follow();
         List<StoreStep> steps = follower.store.recordSteps();
         follower.version();
-        assertThat(steps).allMatch(step -> step.name().contains("terms/"));
+        assertOnlyChecks(steps);
     }
 
     @Test
@@ -294,6 +291,16 @@ class FeedRacesTest {
         sequencer.ledger.clean();
 
         assertThat(cluster.objects("terms/")).hasSize(1).isEqualTo(inForce);
+    }
+
+    private static void assertOnlyChecks(List<StoreStep> steps) {
+        assertThat(steps).noneMatch(Kind.LIST.of(""));
+        assertThat(steps)
+                .filteredOn(Kind.READ.of(""))
+                .satisfiesExactly(
+                        step -> assertThat(step.name()).contains("terms/"),
+                        step -> assertThat(step.name()).contains("log/"),
+                        step -> assertThat(step.name()).startsWith("_catalog/"));
     }
 
     private static void denyDeletes(StoreStep step) {

@@ -13,7 +13,6 @@ import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -206,16 +205,16 @@ class LateCopiesTest {
     @Test
     void aCreateAndAnOpeningAreAnsweredThoughTheStoreFailsRightAfterThem() {
         Head head = sequencer.table().log().head();
-        failAfterNextSlot(head);
+        failAfterNextSlot();
         assertThat(sequencer.table().merges().open(MERGE, "key").state()).isEqualTo(MergeInfo.OPEN);
         assertRefused(ErrorCode.BUSY, head::probe);
 
         sequencer.store.heal();
         sequencer.table().drop();
-        failAfterNextSlot(head);
+        sequencer.store.at(0, Kind.CREATED.of(Catalog.nameOf(NAME, 2)), this::failFromNowOn);
         assertThat(sequencer.ledger.create(NAME, Cluster.DEFINITION).id())
                 .isEqualTo(follower.table().id());
-        assertRefused(ErrorCode.BUSY, head::probe);
+        assertRefused(ErrorCode.BUSY, sequencer::version);
     }
 
     @Test
@@ -247,13 +246,16 @@ class LateCopiesTest {
         assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.send(Edit.add("a", 1), CommitOptions.NONE));
     }
 
-    /** A slot is confirmed by a look behind it, which ends at the slot before. */
-    private void failAfterNextSlot(Head head) {
-        String before = Log.nameOf(head.peek().slot());
+    /** The catalog is the last that a sequencer asks. */
+    private void failAfterNextSlot() {
         sequencer.store.at(
                 0,
                 Kind.CREATED.of("log/"),
-                () -> sequencer.store.at(0, Kind.ANSWER.of(before), () -> sequencer.store.failAlways(step -> true)));
+                () -> sequencer.store.at(0, Kind.ANSWER.of(Catalog.nameOf(NAME, 1)), this::failFromNowOn));
+    }
+
+    private void failFromNowOn() {
+        sequencer.store.failAlways(step -> true);
     }
 
     private void recreate() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.store.MemoryStore;
@@ -21,7 +20,7 @@ class LongerRetentionTest {
     private static final TableChange LONGER = new TableChange(List.of(), Duration.ofDays(1));
 
     private final Cluster cluster = new Cluster(Cluster.DEFINITION);
-    private final Cluster.Node node = cluster.start();
+    private Cluster.Node node = cluster.start();
 
     @AfterEach
     void close() {
@@ -52,8 +51,8 @@ class LongerRetentionTest {
     }
 
     @Test
-    @KnownBug("vacuumed-versions-are-planned-after-a-set-back")
     void aMergeThatWasOpenAtThePointRevivesNoVacuumedVersion() {
+        node = inVersionedBucket();
         node.append(1);
         String merge = node.table().merges().open(MergeRequest.of(null, 1)).id();
         node.commit(Edit.remove("file-1"));
@@ -66,6 +65,38 @@ class LongerRetentionTest {
         restored.table().alter(LONGER);
 
         assertRefused(ErrorCode.VERSION_EXPIRED, () -> restored.files(At.version(1)));
+    }
+
+    @Test
+    void norDoesAPointBeforeTheRetentionWasShortenedThoughLaterVersionsStay() {
+        Cluster.Node writer = inVersionedBucket();
+        writer.table().alter(LONGER);
+        writer.send(Edit.add("taken", 1), CommitOptions.NONE);
+        long removal = writer.send(Edit.remove("taken"), CommitOptions.NONE);
+        writer.ledger.clean();
+        writer.table().checkpoint(false);
+        cluster.clock.advance(Duration.ofHours(1));
+        writer.send(Edit.add("kept", 1), CommitOptions.NONE);
+        MemoryStore point = cluster.store.objects().copy();
+        writer.table().alter(new TableChange(List.of(), Cluster.RETENTION));
+        assertThat(writer.table().vacuum().run(false, path -> {}).files()).isOne();
+
+        setBackTo(point);
+
+        for (int restart = 0; restart < 2; restart++) {
+            Cluster.Node restored = cluster.startRemote("a");
+            assertRefused(ErrorCode.VERSION_EXPIRED, () -> restored.files(At.version(removal - 1)));
+            assertThat(restored.files(At.version(removal))).isEmpty();
+            restored.send(Edit.add("after-" + restart, 1), CommitOptions.NONE);
+            restored.table().vacuum().run(false, path -> {});
+        }
+    }
+
+    private Cluster.Node inVersionedBucket() {
+        cluster.store.keepVersions();
+        Cluster.Node writer = cluster.startRemote("a");
+        TableFixture.takeOver(writer.table());
+        return writer;
     }
 
     @Test

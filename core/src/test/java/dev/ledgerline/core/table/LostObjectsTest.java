@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -70,8 +69,31 @@ class LostObjectsTest {
         try (Cluster cluster = withoutCheckpoints()) {
             Node behind = followerBehind(cluster, false);
             loseNext(cluster, behind, lost);
+            behind.feedLink = delivery -> new byte[0];
 
             assertRefused(ErrorCode.CORRUPT, behind::version);
+        }
+    }
+
+    @Test
+    void orHasTheSlotsFromTheSequencerWhoseAuditSavesThemInARootAndStopsTheTable() {
+        try (Cluster cluster = withoutCheckpoints()) {
+            Node a = cluster.start("a");
+            a.append(5);
+            Node behind = cluster.start("b");
+            behind.assertCurrent();
+            a.append(20);
+            loseNext(cluster, behind, 19);
+            behind.assertCurrent();
+
+            cluster.clock.advance(Duration.ofSeconds(2));
+            a.ledger.tidy();
+            behind.ledger.tidy();
+
+            assertRefused(ErrorCode.CORRUPT, behind::version);
+            assertRefused(ErrorCode.CORRUPT, () -> cluster.start().version());
+            assertThat(a.table().log().roots().newestFirst().findFirst())
+                    .hasValueSatisfying(root -> assertThat(root.version()).isEqualTo(25));
         }
     }
 
@@ -97,7 +119,6 @@ class LostObjectsTest {
     }
 
     @Test
-    @KnownBug("holes-that-are-seen-late")
     void norOnARemoteStoreIfTheSuccessorHasYetToWrite() {
         assertNothingIsAcknowledgedInAHole(true, 1, (cluster, deposed) -> {
             Table successor = cluster.startRemote("b").table();
@@ -120,7 +141,7 @@ class LostObjectsTest {
 
     @ParameterizedTest(name = "remote: {0}")
     @ValueSource(booleans = {false, true})
-    void aSequencerWhoseLastSlotIsLostIsReadAndWritesOnceItIsPutBack(boolean remote) {
+    void aSequencerWhoseLastSlotIsLostStopsUntilItIsPutBack(boolean remote) {
         try (Cluster cluster = withoutCheckpoints()) {
             Node a = remote ? cluster.startRemote("a") : cluster.start("a");
             a.append(3);
@@ -134,7 +155,7 @@ class LostObjectsTest {
                     .isInstanceOf(LedgerlineException.class);
             assertRefused(ErrorCode.CORRUPT, () -> a.send(Edit.add("x", 1), CommitOptions.NONE))
                     .hasMessageContaining(last.substring(cluster.logFolder().length()));
-            a.assertCurrent();
+            assertRefused(ErrorCode.CORRUPT, a::version);
 
             cluster.store.objects().create(last, ByteBuffer.wrap(bytes));
             a.append(1);
@@ -142,18 +163,18 @@ class LostObjectsTest {
         }
     }
 
-    @Test
-    @KnownBug("holes-that-are-seen-late")
-    void aSlotThatIsLostFromTheVeryEndIsMissed() {
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void aSlotThatIsLostFromTheVeryEndIsMissedByAllOnceItsWitnessHasLooked(boolean remote) {
         try (Cluster cluster = withoutCheckpoints()) {
-            Node a = cluster.start("a");
+            Node a = remote ? cluster.startRemote("a") : cluster.start("a");
             a.append(3);
-            cluster.store
-                    .objects()
-                    .delete(List.of(cluster.logFolder()
-                            + Log.nameOf(a.table().log().head().peek().slot())));
+            List<String> slots = cluster.objects("log/");
+            cluster.store.objects().delete(slots.subList(slots.size() - 1, slots.size()));
 
-            assertThatThrownBy(() -> cluster.start().version()).isInstanceOf(LedgerlineException.class);
+            a.ledger.follow();
+
+            assertRefused(ErrorCode.CORRUPT, () -> cluster.start().version());
         }
     }
 
@@ -234,9 +255,9 @@ class LostObjectsTest {
             behind.assertCurrent();
             a.append(5);
             loseNext(cluster, behind, 100);
-            cluster.clock.advance(Duration.ofSeconds(1));
+            behind.feedLink = delivery -> new byte[0];
 
-            behind.assertCurrent();
+            assertRefused(ErrorCode.CORRUPT, behind::version);
         }
     }
 

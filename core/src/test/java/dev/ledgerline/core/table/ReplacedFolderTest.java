@@ -3,26 +3,23 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static dev.ledgerline.core.table.TableFixture.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.table.Model.Edit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,21 +60,23 @@ class ReplacedFolderTest {
     }
 
     @Test
-    void aReadFindsTheBackup() {
+    void aReadStopsTheTable() {
         swap();
 
-        assertRefused(ErrorCode.BUSY, () -> version(serving));
-
-        assertGoesOnFromTheBackup();
+        assertStopped(() -> version(serving));
+        try (Ledger restarted = open()) {
+            assertStopped(() -> version(restarted));
+        }
     }
 
     @Test
-    void noCommitLandsBehindAHole() {
+    void noCommitLandsBehindAHole() throws IOException {
         swap();
+        List<Path> before = slots();
 
-        assertThatThrownBy(() -> commit(serving, "late")).isInstanceOf(LedgerlineException.class);
+        assertStopped(() -> commit(serving, "late"));
 
-        assertGoesOnFromTheBackup();
+        assertThat(slots()).isEqualTo(before);
     }
 
     @Test
@@ -86,37 +85,20 @@ class ReplacedFolderTest {
         TableState state = log.current();
         swap();
 
-        assertRefused(ErrorCode.BUSY, () -> log.roots().write(state));
+        assertStopped(() -> log.roots().write(state));
 
-        assertGoesOnFromTheBackup();
+        assertThat(log.roots().newestFirst()).isEmpty();
     }
 
     @Test
-    void norAfterARestoreInPlace() throws IOException {
-        TableLog log = serving.table(NAME).log();
-        TableState state = log.current();
-        for (Path path : tree(NAME)) {
-            if (Files.notExists(
-                    folder.resolve(".backup").resolve(folder.resolve(NAME).relativize(path)))) {
-                Files.delete(path);
-            }
-        }
+    void aFolderThatIsMovedAwayIsNotMadeAgainAndServedOnceItIsBack() throws IOException {
+        Files.move(folder.resolve(NAME), folder.resolve(".aside"));
+        assertStopped(() -> commit(serving, "meanwhile"));
+        assertStopped(() -> version(serving));
 
-        assertRefused(ErrorCode.CORRUPT, () -> log.roots().write(state));
+        Files.move(folder.resolve(".aside"), folder.resolve(NAME));
 
-        serving.close();
-        serving = open();
-        assertGoesOnFromTheBackup();
-    }
-
-    @Test
-    void norDoesAWriteThatWasHeldUpAfterItsCheck() {
-        Store table = store.under(NAME);
-
-        assertThatThrownBy(() -> table.createGuarded("_ledgerline/late", ByteBuffer.allocate(1), this::swap))
-                .isInstanceOf(StoreException.class);
-
-        assertThat(table.size("_ledgerline/late")).isNegative();
+        assertThat(commit(serving, "after")).isEqualTo(4);
     }
 
     @Test
@@ -132,13 +114,12 @@ class ReplacedFolderTest {
         assertThat(version(serving)).isEqualTo(4);
     }
 
-    private void assertGoesOnFromTheBackup() {
-        assertThat(version(serving)).isEqualTo(1);
-        assertThat(commit(serving, "after")).isEqualTo(2);
-        try (Ledger fresh = open()) {
-            assertThat(version(fresh)).isEqualTo(2);
-            assertThat(fresh.table(NAME).verify().problems()).isEmpty();
-        }
+    private static void assertStopped(ThrowingCallable request) {
+        assertRefused(ErrorCode.CORRUPT, request).hasMessageContaining("recover");
+    }
+
+    private List<Path> slots() throws IOException {
+        return tree(TableFixture.logFolder(store) + "log");
     }
 
     private Ledger open() {

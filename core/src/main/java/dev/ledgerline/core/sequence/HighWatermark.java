@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
 /** Keeps a slot that was found in the store from being served before its sequencer knows of it. Thread-safe. */
-final class Servability {
+final class HighWatermark {
     /** A sequencer that has more to write confirms a slot with its next, well within this. */
     private static final Duration QUIET = Duration.ofMillis(200);
 
@@ -31,7 +31,7 @@ final class Servability {
      * @param lastSlot the last that this process has confirmed or may have served
      * @param sequencersWord the sequencer's last slot, or -1
      */
-    Servability(
+    HighWatermark(
             Log log,
             Platform platform,
             Marker marker,
@@ -60,11 +60,19 @@ final class Servability {
         return last != null && (last.isFence() || !found.isSequencedBy(last.term()));
     }
 
-    /** Waits until the sequencer is known to have confirmed the last slot of {@code found}, or else ends its word. */
+    /**
+     * Waits until the sequencer is known to have confirmed the last slot of {@code found}, or else ends its word. One that
+     * answers is waited for, since it stops doing so once a slot has been in flight for {@link Sequencer#WORD_LASTS}.
+     */
     void makeServable(TableState found) {
         List<Long> later = List.of();
         long quietSinceNanos = platform.nanoTime();
-        while (!isServable(found) && sequencersWord.applyAsLong(found) < found.slot()) {
+        for (int unanswered = 0; !isServable(found); ) {
+            long word = sequencersWord.applyAsLong(found);
+            if (word >= found.slot()) {
+                return;
+            }
+            unanswered = word < 0 ? unanswered + 1 : 0;
             List<Long> listed = log.list(found.slot() + 1, 2 * Log.MAX_IN_FLIGHT);
             Slot newest = listed.isEmpty() ? null : log.read(listed.get(listed.size() - 1));
             if (newest != null && !newest.isStray() && newest.lastConfirmed() >= found.slot()) {
@@ -73,7 +81,8 @@ final class Servability {
             } else if (!listed.equals(later)) {
                 later = listed;
                 quietSinceNanos = platform.nanoTime();
-            } else if (platform.nanoTime() - quietSinceNanos >= QUIET.toNanos() || isLongIdle(found)) {
+            } else if (unanswered > 1
+                    && (platform.nanoTime() - quietSinceNanos >= QUIET.toNanos() || isLongIdle(found))) {
                 revokeToServe(found);
                 return;
             }

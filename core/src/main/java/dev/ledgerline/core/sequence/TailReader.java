@@ -1,7 +1,9 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.core.catalog.TableEndedException;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.log.Origin;
+import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.replay.Replay;
 import dev.ledgerline.core.runtime.Platform;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
@@ -21,11 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads a table's log from a known state to its end, and makes sure that this is no hole and no other log. Thread-safe. */
-final class EndReader {
-    private static final Logger LOG = LoggerFactory.getLogger(EndReader.class);
-
-    /** How often a reading of the log looks in every way for lost slots, and for a removed folder. */
-    private static final Duration SURVEY_EVERY = Duration.ofSeconds(1);
+final class TailReader {
+    private static final Logger LOG = LoggerFactory.getLogger(TailReader.class);
 
     /** A process that has not seen the log's end for this long may have many slots to fetch. */
     private static final Duration ABSENCE = Duration.ofSeconds(1);
@@ -39,25 +39,26 @@ final class EndReader {
     private final Log log;
     private final History history;
     private final Leadership leadership;
-    private final Continuity continuity;
-    private final Arrival arrival;
+    private final LogCheck check;
+    private final Marker marker;
     private final Platform platform;
     private final Lock returning;
     private final AtomicReference<Growth> lastGrowth = new AtomicReference<>(new Growth(-1, 0));
-    private volatile long surveyedNanos;
     private volatile long readNanos;
+
+    /** A sequencer's last confirmed slot, at some moment after a read arrived. */
+    record Word(Entry.Fence term, long lastSlot) {}
 
     /** When a reading first ended at a slot. */
     private record Growth(long slot, long nanos) {}
 
-    EndReader(
-            Storage storage, Log log, History history, Leadership leadership, Continuity continuity, Arrival arrival) {
+    TailReader(Storage storage, Log log, History history, Leadership leadership, LogCheck check, Marker marker) {
         this.storage = storage;
         this.log = log;
         this.history = history;
         this.leadership = leadership;
-        this.continuity = continuity;
-        this.arrival = arrival;
+        this.check = check;
+        this.marker = marker;
         this.platform = storage.platform();
         this.returning = platform.newLock();
     }
@@ -83,13 +84,16 @@ final class EndReader {
         }
     }
 
-    /** @param mustSurvey whether to look in every way for lost slots, however lately that was done */
-    TableState readToEnd(TableState known, boolean mustSurvey) {
-        long startNanos = platform.nanoTime();
-        boolean surveys = known.slot() < 0 || mustSurvey || startNanos - surveyedNanos >= SURVEY_EVERY.toNanos();
-        TableState end = arrival.settled(known, () -> known.slot() < 0 ? load(known) : readOn(known, surveys));
-        if (surveys) {
-            surveyedNanos = startNanos;
+    /** @param word spares the listings that would otherwise have to tell the end from a hole */
+    TableState readToEnd(TableState known, @Nullable Word word) {
+        check.requireRunning();
+        TableState end;
+        try {
+            end = known.slot() < 0 ? load(known) : readOn(known, word);
+        } catch (CorruptException e) {
+            // People remove a dropped table's folder.
+            log.binding().requireInForce();
+            throw e;
         }
         readNanos = platform.nanoTime();
         if (end.slot() > known.slot()) {
@@ -99,75 +103,50 @@ final class EndReader {
     }
 
     private TableState load(TableState blank) {
-        Origin origin = log.origin();
-        if (origin.known() != null) {
-            // An earlier attempt may have met another log.
-            origin.requireSame();
+        AtomicReference<TableState> end = new AtomicReference<>(blank);
+        readInForce(() -> end.set(newest(blank)), check::heedNotices);
+        return Objects.requireNonNull(end.get());
+    }
+
+    /** A root whose slot the log lacks may have landed late, in a log that was put back meanwhile. */
+    private TableState newest(TableState known) {
+        TableState end = history.newest(known.upkeep().damaged(), Set.of());
+        SlotId last = LogCheck.lastOf(end);
+        if (end.upkeep().checkpointSlot() == end.slot() && !log.holdsOrHasPassed(last)) {
+            throw Log.lacks(last);
         }
-        origin.learn();
-        // Another thread may learn of a log that begins after this one has found none.
-        boolean hadBegun = origin.known() != null;
-        TableState end = history.newest(blank.upkeep().damaged(), Set.of());
-        if (end.slot() >= 0) {
-            // The log may have begun meanwhile.
-            origin.learn();
-        } else if (hadBegun) {
-            origin.abandon();
-        }
-        origin.requireNotGone();
         return end;
     }
 
-    private TableState readOn(TableState known, boolean surveys) {
-        // People remove a dropped table's folder to get the space back, and may use the name again at once.
-        boolean isDropped = known.identity() != null && !known.exists();
-        boolean checksFirst = surveys || isDropped;
-        if (checksFirst) {
-            continuity.check();
+    private void readInForce(Runnable reading, Runnable beside) {
+        check.together(reading, beside, () -> {
+            if (log.binding().hasSuccessor()) {
+                throw new TableEndedException(log.binding().name());
+            }
+        });
+    }
+
+    private TableState readOn(TableState known, @Nullable Word word) {
+        AtomicReference<@Nullable TableState> followed = new AtomicReference<>();
+        AtomicBoolean isHeld = new AtomicBoolean();
+        try {
+            readInForce(
+                    () -> followed.set(follow(known, word)),
+                    () -> isHeld.set(check.requireBase(LogCheck.lastOf(known))));
+        } catch (CorruptException e) {
+            log.forget(known.slot() + 1, known.slot() + CACHED_AHEAD);
+            throw e;
         }
-        if (isDropped) {
-            continuity.checkLastSlot(known);
-        }
-        if (isDropped || !storage.store().isRemote()) {
-            continuity.checkCopy(known);
-        }
-        requireSameLog(known);
-        if (isDropped) {
-            continuity.requireLastSlot(known);
-        }
-        TableState followed = follow(known, surveys);
-        if (checksFirst) {
-            log.origin().checkFolder();
-        } else {
-            continuity.check();
-        }
-        if (!storage.store().isRemote() && known.exists()) {
-            continuity.checkRestored(known, surveys || followed == null);
-        } else if (known.exists() && followed != null && isTakenOver(known, followed)) {
-            // Most fences may follow any version, so they do not show that the slots before them were undone.
-            continuity.checkRestored(known, true);
-        }
-        requireSameLog(known);
-        TableState end = followed == null ? history.newest(known.upkeep().damaged(), Set.of()) : followed;
-        if (end.slot() < known.slot()) {
+        TableState near = isHeld.get() ? followed.get() : null;
+        TableState end = near == null ? newest(known) : near;
+        if (end.slot() < Math.max(known.slot(), word == null ? -1 : word.lastSlot())) {
             throw CorruptException.missing(Log.nameOf(end.slot() + 1));
         }
         return end;
     }
 
-    private static boolean isTakenOver(TableState known, TableState later) {
-        return later.slot() > known.slot() && !Objects.equals(later.sequencer(), known.sequencer());
-    }
-
-    private void requireSameLog(TableState known) {
-        if (log.origin().isGone() && known.sequencer() != null) {
-            leadership.end(known.sequencer().term());
-        }
-        log.origin().requireNotGone();
-    }
-
     /** Returns null if cleanup or damage means that the log cannot be followed from {@code known}. */
-    private @Nullable TableState follow(TableState known, boolean surveys) {
+    private @Nullable TableState follow(TableState known, @Nullable Word word) {
         try {
             Replay replay = new Replay(storage, log, Transitions.trusting(storage), known);
             TableState near = replay.toEndWithin(FAR);
@@ -176,14 +155,15 @@ final class EndReader {
                 replay = new Replay(storage, log, Transitions.trusting(storage), root);
             }
             TableState next = near == null ? replay.toEnd() : near;
+            if (word != null
+                    && word.term().equals(next.sequencer())
+                    && next.slot() >= word.lastSlot()
+                    && marker.exists(word.term())) {
+                return next;
+            }
             Sequencer own = leadership.sequencer();
             boolean isOwnEnd = own != null && known.isSequencedBy(own.term()) && own.hasSentNothingAfter(next);
-            if (surveys) {
-                history.requireEnd(next.slot());
-            } else if (!storage.store().isRemote()) {
-                // A remote store has been listed already.
-                log.requireNoHole(next.slot() + 1);
-            }
+            history.requireEnd(next.slot());
             // An absent slot may be one that cleanup freed, and a present one a late write into it. Neither can be if
             // the floor, read afterwards, is still behind. A sequencer need not ask: the slot after its last is either
             // unwritten or a fence, and fences are never deleted.

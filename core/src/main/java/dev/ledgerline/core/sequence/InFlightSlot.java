@@ -1,10 +1,12 @@
 package dev.ledgerline.core.sequence;
 
-import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +14,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A draft from when it is sent to the store until it is confirmed or lost. */
-final class Flight {
+final class InFlightSlot {
     private static final Duration RESEND_FOR = Duration.ofSeconds(2);
     private static final Duration RESEND_PAUSE = Duration.ofMillis(50);
 
@@ -26,7 +28,7 @@ final class Flight {
         IN_DOUBT,
         /**
          * The term is over, and the slot may or may not be in the log: it may have been there until cleanup freed its
-         * place, or it may have the place of a fence that was lost.
+         * place, or it may have the place of a fence that was lost, or follow a slot that was.
          */
         OVERTAKEN
     }
@@ -37,22 +39,25 @@ final class Flight {
     /** Null if there is nothing to write. */
     final @Nullable Slot slot;
 
+    /** Why it is {@link Outcome#OVERTAKEN}. */
+    volatile String doubt = "another coordinator took over meanwhile";
+
     // Guarded by the sequencer.
     Outcome outcome = Outcome.PENDING;
     private boolean answered;
 
     private final Log log;
-    private final Footing footing;
+    private final WriteCheck check;
+    private final SlotId confirmed;
     private final Platform platform;
-    private final long term;
     private volatile byte @Nullable [] bytes;
 
-    Flight(Draft draft, long term, long lastConfirmed, Log log, Footing footing, Platform platform) {
+    InFlightSlot(Draft draft, long term, SlotId confirmed, Log log, WriteCheck check, Platform platform) {
         this.draft = draft;
-        this.term = term;
-        this.slot = draft.isEmpty() ? null : draft.toSlot(term, lastConfirmed);
+        this.slot = draft.isEmpty() ? null : draft.toSlot(term, confirmed.number());
         this.log = log;
-        this.footing = footing;
+        this.check = check;
+        this.confirmed = confirmed;
         this.platform = platform;
         this.sentNanos = platform.nanoTime();
     }
@@ -72,7 +77,7 @@ final class Flight {
     }
 
     Outcome sendOnce() {
-        return IoClass.LOG.call(() -> slot == null ? check() : fill(slot));
+        return IoClass.LOG.call(() -> slot == null ? checkEnd() : fill(slot));
     }
 
     byte[] bytes() {
@@ -92,32 +97,25 @@ final class Flight {
     }
 
     private Outcome fill(Slot slot) {
-        if (!footing.mayFollow(draft.base(), slot)) {
-            return Outcome.OVERTAKEN;
-        }
         try {
-            if (log.fill(slot, bytes())) {
-                return footing.holds(slot) ? Outcome.WON : Outcome.OVERTAKEN;
+            if (check.beside(confirmed, () -> log.fill(slot, bytes()))) {
+                return check.isInLog(confirmed, draft.result()) ? Outcome.WON : Outcome.OVERTAKEN;
             }
-        } catch (LedgerlineException e) {
-            if (!log.origin().isGone()) {
-                throw e;
-            }
+            return log.floor() > slot.number() ? Outcome.OVERTAKEN : Outcome.LOST;
+        } catch (CorruptException | TableEndedException e) {
+            doubt = e.detail();
             return Outcome.OVERTAKEN;
         }
-        log.origin().check();
-        return log.origin().isGone() || log.floor() > slot.number() ? Outcome.OVERTAKEN : Outcome.LOST;
     }
 
-    /**
-     * A refusal, or "nothing to do", is an answer too, and must not come from old state. The slot after a sequencer's
-     * own is unwritten, its own or a fence, so the floor does not matter.
-     */
-    private Outcome check() {
-        if (draft.tickets().stream().allMatch(ticket -> ticket.bounced)) {
-            return Outcome.WON;
+    /** A refusal, or "nothing to do", is an answer too, and must not come from old state. */
+    private Outcome checkEnd() {
+        try {
+            return draft.tickets().stream().allMatch(ticket -> ticket.bounced) || check.isEnd(confirmed, draft.base())
+                    ? Outcome.WON
+                    : Outcome.LOST;
+        } catch (TableEndedException e) {
+            return Outcome.LOST;
         }
-        Slot next = log.read(draft.base().slot() + 1);
-        return next == null || next.term() == term ? Outcome.WON : Outcome.LOST;
     }
 }

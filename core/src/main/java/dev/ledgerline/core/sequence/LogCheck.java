@@ -1,0 +1,129 @@
+package dev.ledgerline.core.sequence;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.SlotId;
+import dev.ledgerline.core.replay.History;
+import dev.ledgerline.core.runtime.SideBySide;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops a table whose log lacks a slot that a process has confirmed or served, for as long as it does. A lost slot and
+ * one that a restore by hand has undone look alike, so neither the old state nor the shorter log may be served. Thread-safe.
+ */
+final class LogCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(LogCheck.class);
+
+    private final Storage storage;
+    private final Log log;
+    private final History history;
+    private volatile @Nullable SlotId lost;
+
+    LogCheck(Storage storage, Log log, History history) {
+        this.history = history;
+        this.storage = storage;
+        this.log = log;
+    }
+
+    static SlotId lastOf(TableState state) {
+        return new SlotId(state.slot(), state.stamp());
+    }
+
+    /** Makes the requests in one round trip, or in order where there is none. */
+    void together(Runnable... requests) {
+        if (storage.store().isRemote()) {
+            SideBySide.run(storage.platform(), List.of(requests));
+        } else {
+            Stream.of(requests).forEachOrdered(Runnable::run);
+        }
+    }
+
+    /** Asks every question, {@link #together}. */
+    boolean allOf(BooleanSupplier... questions) {
+        AtomicBoolean all = new AtomicBoolean(true);
+        together(Stream.of(questions)
+                .<Runnable>map(question -> () -> {
+                    if (!question.getAsBoolean()) {
+                        all.set(false);
+                    }
+                })
+                .toArray(Runnable[]::new));
+        return all.get();
+    }
+
+    /** Reads nothing. */
+    boolean isStopped() {
+        return lost != null;
+    }
+
+    /** Asks the store only if the table is stopped, to see whether the slot is back. */
+    void requireRunning() {
+        SlotId missed = lost;
+        if (missed != null) {
+            require(missed);
+            lost = null;
+        }
+    }
+
+    /** Stops the table unless the log has this slot, or cleanup has passed it. */
+    void require(SlotId seen) {
+        if (!log.holdsOrHasPassed(seen)) {
+            throw stopFor(seen);
+        }
+    }
+
+    /** The same for the slot that this process builds on. False if it has fallen behind a cleanup, and must load anew. */
+    boolean requireBase(SlotId last) {
+        if (log.holds(last)) {
+            return true;
+        }
+        // A later root shows the cleanup too, should the floor have been lost.
+        if (log.floor() > last.number() || (!log.isStored(last.number()) && history.hasRootAfter(last.number()))) {
+            return false;
+        }
+        throw stopFor(last);
+    }
+
+    /** Stops the table for what other processes have missed. */
+    void heedNotices() {
+        for (SlotId missed : log.notices().list()) {
+            require(missed);
+            tryTo("withdraw", () -> log.notices().withdraw(missed));
+        }
+    }
+
+    /** A table that has been dropped or replaced is not damaged, whatever has become of its log. */
+    private CorruptException stopFor(SlotId missed) {
+        log.binding().requireInForce();
+        CorruptException loss = Log.lacks(missed);
+        if (!missed.equals(lost)) {
+            LOG.error("{} is stopped. {}", storage.store().location(), loss.detail());
+        }
+        lost = missed;
+        // A notice would make the folders of a log that has been moved away, which would be in the way of its return.
+        tryTo("leave", () -> {
+            if (!log.notices().list().contains(missed) && !log.list(0, 1).isEmpty()) {
+                log.notices().leave(missed);
+            }
+        });
+        return loss;
+    }
+
+    /** A process may have no right to write. */
+    private void tryTo(String verb, Runnable change) {
+        try {
+            change.run();
+        } catch (LedgerlineException e) {
+            LOG.debug("Could not {} a notice of a lost slot: {}", verb, e.detail());
+        }
+    }
+}

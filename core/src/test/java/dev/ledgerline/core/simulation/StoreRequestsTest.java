@@ -1,0 +1,90 @@
+package dev.ledgerline.core.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.table.TableFixture;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a commit and a read ask of the store, on a quiet table. In a directory every request is made in turn. */
+class StoreRequestsTest {
+    private static final Duration ROUND_TRIP = Duration.ofMillis(10);
+
+    /** The fake store makes a ranged read of a size and a read, so that counts as the first alone. */
+    private static final Set<Kind> REQUESTS = Set.of(Kind.CREATE, Kind.READ, Kind.LIST, Kind.DELETE);
+
+    private int files;
+
+    private record Cost(long requests, long listings, long roundTrips) {}
+
+    @ParameterizedTest(name = "remote: {0}, after a pause of {1} s")
+    @CsvSource({"true,0,6,2", "true,5,6,2", "false,0,7,7", "false,5,7,7"})
+    void aCommit(boolean remote, int pauseSeconds, int requests, int roundTrips) {
+        assertThat(costAt("sequencer", remote, pauseSeconds, this::commit))
+                .isEqualTo(new Cost(requests, 0, roundTrips));
+    }
+
+    @ParameterizedTest(name = "at the {0}, remote: {1}, after a pause of {2} s")
+    @CsvSource({
+        "sequencer,true,0,3,1",
+        "follower,true,0,3,1",
+        "follower,true,5,3,1",
+        "sequencer,false,0,4,4",
+        "follower,false,0,4,4",
+        "follower,false,5,4,4"
+    })
+    void aRead(String address, boolean remote, int pauseSeconds, int requests, int roundTrips) {
+        assertThat(costAt(address, remote, pauseSeconds, StoreRequestsTest::read))
+                .isEqualTo(new Cost(requests, 0, roundTrips));
+    }
+
+    private Cost costAt(String address, boolean remote, int pauseSeconds, Consumer<Bench.Node> work) {
+        Cost[] cost = new Cost[1];
+        try (Bench bench = new Bench(1, remote, step -> REQUESTS.contains(step.kind()) ? ROUND_TRIP : Duration.ZERO)) {
+            bench.run(() -> {
+                Bench.Node sequencer = bench.start("sequencer");
+                sequencer.ledger.create(TableFixture.NAME, TableFixture.DEFINITION);
+                for (int i = 0; i < 3; i++) {
+                    commit(sequencer);
+                    read(sequencer);
+                    read(bench.start("follower"));
+                }
+                commit(sequencer);
+                sequencer.sleep(Duration.ofSeconds(pauseSeconds));
+
+                Bench.Node node = bench.start(address);
+                List<StoreStep> steps = node.store.recordSteps();
+                long startNanos = node.nanoTime();
+                work.accept(node);
+                long tookNanos = node.nanoTime() - startNanos;
+                cost[0] = new Cost(
+                        steps.stream()
+                                .filter(step -> REQUESTS.contains(step.kind()))
+                                .count(),
+                        steps.stream().filter(Kind.LIST.of("")).count(),
+                        Math.round((double) tookNanos / (double) ROUND_TRIP.toNanos()));
+            });
+        }
+        return cost[0];
+    }
+
+    private void commit(Bench.Node node) {
+        byte[] add = "{\"add\":{\"path\":\"file-%d\",\"size\":1}}\n"
+                .formatted(files++)
+                .getBytes(UTF_8);
+        node.ledger.table(TableFixture.NAME).commitLines(add, add.length, CommitOptions.NONE);
+    }
+
+    private static void read(Bench.Node node) {
+        node.ledger.table(TableFixture.NAME).describe(At.newest());
+    }
+}
