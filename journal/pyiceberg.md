@@ -44,3 +44,8 @@ the column and files that do not.
 Its own reader fails on files without field ids. It also fails on any filter, since it reads bounds that PyIceberg leaves
 unset for a server's plan. Both are errors and not wrong answers. By its source, a position delete file in ORC would make it fall back on
 PyIceberg, but every PyIceberg user would pay for that trick, and `reader_override="pyiceberg"` does the same.
+
+## PyIceberg 0.12
+
+By its source, 0.12.0 renamed the property to `scan-planning-mode` and reads it only from the catalog's settings, not from a table's. `/config` now
+sends both names. 0.12 itself has not been run against it.

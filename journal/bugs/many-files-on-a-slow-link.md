@@ -19,3 +19,5 @@ rounds to find their number, and starting with few slows every short query.
 **Test** `AttemptsTest`.
 
 **Cost** On such a link each file's first attempt is wasted, which at worst doubles the bytes. A transfer that stalls after the store has answered is waited for up to 32 times as long; a download still ends after 15 s without a byte.
+
+Single runs over 10 Mbit/s on a busy machine: an `append` of 16 MB took 49 s against the link's 13, and an `optimize` that moves 64 MB took 94 s against 52.

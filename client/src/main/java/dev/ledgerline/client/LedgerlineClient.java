@@ -52,11 +52,17 @@ public final class LedgerlineClient implements AutoCloseable {
     }
 
     public List<String> tables() {
+        return namesIn(Request.read("GET", "/v1/tables"));
+    }
+
+    /** The tables that have this name in any letter case. No other table's trouble holds it up. */
+    public List<String> tablesNamed(String name) {
+        return namesIn(Request.read("GET", "/v1/tables").query("name", name));
+    }
+
+    private List<String> namesIn(Request listing) {
         List<String> names = new ArrayList<>();
-        transport
-                .send(Request.read("GET", "/v1/tables"), JsonNode.class)
-                .path("tables")
-                .forEach(name -> names.add(name.asText()));
+        transport.send(listing, JsonNode.class).path("tables").forEach(name -> names.add(name.asText()));
         return names;
     }
 

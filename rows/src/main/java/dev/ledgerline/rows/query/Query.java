@@ -41,7 +41,7 @@ public final class Query implements AutoCloseable {
         this.engine = engine;
         // One transaction, so that now() is the same instant when files are chosen and when rows are.
         engine.execute("BEGIN");
-        TableReferences references = TableReferences.of(engine, text, at, client.tables());
+        TableReferences references = TableReferences.of(engine, text, at, client);
         sql = references.sql();
         Map<String, TableInfo> infos = new HashMap<>();
         Map<String, TableDefinition> definitions = new HashMap<>();

@@ -4,16 +4,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +29,14 @@ record TableReferences(String sql, Map<String, Reference> views) {
     record Reference(String table, At at) {}
 
     /** @param at applies to the tables that have no {@code AT} clause */
-    static TableReferences of(Engine engine, String sql, At at, List<String> tables) {
+    static TableReferences of(Engine engine, String sql, At at, LedgerlineClient client) {
         JsonNode tree = Introspection.parse(engine, sql);
         Set<String> localNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         List<ObjectNode> references = new ArrayList<>();
         collect(tree, references, localNames);
         Map<String, Reference> views = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, List<String>> similar = new HashMap<>();
+        Function<String, List<String>> tables = name -> similar.computeIfAbsent(name, client::tablesNamed);
         boolean rewritten = false;
         for (ObjectNode node : references) {
             String name = node.path("table_name").asText();
@@ -41,7 +46,7 @@ record TableReferences(String sql, Map<String, Reference> views) {
             String dotted = path.size() > 1 ? find(joined, tables) : null;
             String table = dotted != null || !isOwn(path) ? dotted : find(name, tables);
             if (table == null) {
-                requireOtherMeaning(path.size() > 1 ? joined : name, node, localNames, tables);
+                requireOtherMeaning(path.size() > 1 ? joined : name, node, localNames, client);
             } else if (dotted != null || node.hasNonNull("at_clause")) {
                 String view = engine.newName();
                 views.put(
@@ -76,17 +81,26 @@ record TableReferences(String sql, Map<String, Reference> views) {
         node.forEach(child -> collect(child, references, localNames));
     }
 
-    private static @Nullable String find(String name, List<String> tables) {
-        List<String> similar = tables.stream().filter(name::equalsIgnoreCase).toList();
+    private static @Nullable String find(String name, Function<String, List<String>> tablesNamed) {
+        List<String> similar = tablesNamed.apply(name);
         return similar.size() == 1 ? similar.get(0) : similar.contains(name) ? name : null;
     }
 
     /** A name that is no table's can still be a {@code WITH} query, a local file or one of DuckDB's own tables. */
-    private static void requireOtherMeaning(String name, JsonNode node, Set<String> localNames, List<String> tables) {
+    private static void requireOtherMeaning(
+            String name, JsonNode node, Set<String> localNames, LedgerlineClient client) {
         if (!localNames.contains(name) && (!name.contains(".") || node.hasNonNull("at_clause"))) {
-            String others = String.join(", ", tables.subList(0, Math.min(20, tables.size())));
-            throw LedgerlineException.notFound(
-                    "There is no table '" + name + "'." + (tables.isEmpty() ? "" : " Tables include " + others + "."));
+            throw LedgerlineException.notFound("There is no table '" + name + "'." + someTables(client));
+        }
+    }
+
+    /** Only a hint, so another table's fault does not take the error's place. */
+    private static String someTables(LedgerlineClient client) {
+        try {
+            List<String> some = client.tables().stream().limit(20).toList();
+            return some.isEmpty() ? "" : " Tables include " + String.join(", ", some) + ".";
+        } catch (LedgerlineException unlisted) {
+            return "";
         }
     }
 
