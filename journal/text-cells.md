@@ -72,6 +72,9 @@ A cell that holds a whole row's separators inside its lines is still refused, wh
 
 `CsvReader` replaced both parsers. Jackson's escape character also acts outside quotes and turns `\n` into a line break, while Spark writes `C:\new` bare. A test that prints random texts under random names and loads them back passed 1,500 results.
 
+The new reader costs no time. On a loaded machine with four cores allowed, old and new alternately, 3M rows of CSV (248 MB) took 6.9 to 13.4 s before and 6.6 to 7.2 s after; 1M rows of JSON Lines 3.9 to 4.5 and 3.8 to 4.7 s;
+10M rows of Parquet 3.1 to 3.6 and 2.9 to 3.5 s. JSON takes about a tenth more processor time, since it is now decoded before it is parsed, as CSV is.
+
 Compression goes by the name's ending, since the first bytes of zlib are also the text `x^`. LZ4 was tried and left out: Commons Compress read a file whose second frame was cut short without an error.
 
 ## What remains

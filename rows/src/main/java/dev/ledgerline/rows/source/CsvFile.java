@@ -265,8 +265,14 @@ final class CsvFile extends TextFile {
             for (int i = 0; i < Math.max(row.size(), columns.length); i++) {
                 int column = i < columns.length ? columns[i] : UNNAMED;
                 if (i >= row.size() && column != UNNAMED) {
-                    throw new BadValue("the row has %d fields and the header %d. Is the file cut short?"
-                            .formatted(row.size(), columns.length));
+                    throw BadValue.of(
+                            String.join(
+                                    String.valueOf(separator()),
+                                    row.stream()
+                                            .map(cell -> cell == null ? "" : cell)
+                                            .toList()),
+                            "has %d of the header's %d fields. Is the file cut short? Complete the row, or remove it."
+                                    .formatted(row.size(), columns.length));
                 }
                 String field = i < row.size() ? row.get(i) : null;
                 if (field == null || field.equals(options.nullText())) {

@@ -75,7 +75,8 @@ final class TimeText {
         if (Epoch.isCount(text)) {
             return BadValue.of(
                     text,
-                    "is a number. If it counts from 1970, pass --date-format epoch-seconds, epoch-millis, epoch-micros or"
+                    "is a number. If it is a spreadsheet's count of days, save the column as dates."
+                            + " If it counts from 1970, pass --date-format epoch-seconds, epoch-millis, epoch-micros or"
                             + " epoch-nanos. If it spells a date, pass its pattern, such as yyyyMMdd.");
         }
         return BadValue.of(

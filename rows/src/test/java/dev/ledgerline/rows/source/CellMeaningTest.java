@@ -100,6 +100,7 @@ class CellMeaningTest {
             a timestamp        | a~1796112000000        | epoch-seconds | Is it in a finer unit?
             a timestamp        | a~1796112000000000001  | epoch-nanos | is finer than the microseconds
             a timestamp        | a~1.79611E+12          | epoch-millis | may have lost digits
+            a date             | a~46357                |       | a spreadsheet's count of days
             a date             | a~01.12.2026           | MM.dd.yy | is not a date in the --date-format MM.dd.yy
             """)
     void aCellThatMayMeanSomethingElseIsRefused(String columns, String text, @Nullable String option, String message) {

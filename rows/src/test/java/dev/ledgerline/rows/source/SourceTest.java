@@ -96,7 +96,7 @@ class SourceTest {
             3,Oslo,1,2026-02-30            | is not a date
             3,Oslo,1,2026-12-01 08:00      | has a time of day
             3,"",1,2026-12-01              | a partition would keep it as null
-            3,Oslo                         | line 4: the row has 2 fields
+            3,Oslo                         | line 4: '3,Oslo' has 2 of the header's 4 fields
             3,Oslo,1,5,2026-12-01          | line 4
             3,"Oslo,1,2026-12-01           | line 4: 'Oslo,1,2026-12-01' opens a quotation mark
             """)
