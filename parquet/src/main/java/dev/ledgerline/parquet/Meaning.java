@@ -18,6 +18,7 @@ public record Meaning(Kind kind, int fractionDigits, String name) {
     static final Meaning AS_STORED = of(Kind.AS_STORED, "");
 
     /** How the stored value gives one of a table's types. */
+    @SuppressWarnings("ImmutableEnumChecker") // Types and List.of are immutable, but not marked so.
     public enum Kind {
         AS_STORED(Primitive.STRING),
         /** In seconds. */

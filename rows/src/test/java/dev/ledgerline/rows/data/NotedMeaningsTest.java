@@ -13,7 +13,6 @@ import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.source.TextOptions;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,9 +130,8 @@ class NotedMeaningsTest {
         SchemaElement id =
                 column(Type.FIXED_LEN_BYTE_ARRAY).setType_length(16).setLogicalType(LogicalType.UUID(new UUIDType()));
         // Member 14 of the union becomes 9, which is unassigned.
-        String bytes = new String(file(id, new byte[16]).array(), StandardCharsets.ISO_8859_1);
-        Path file =
-                write(ByteBuffer.wrap(bytes.replace("\u00EC\0\0", "\u009C\0\0").getBytes(StandardCharsets.ISO_8859_1)));
+        String bytes = new String(file(id, new byte[16]), StandardCharsets.ISO_8859_1);
+        Path file = write(bytes.replace("\u00EC\0\0", "\u009C\0\0").getBytes(StandardCharsets.ISO_8859_1));
 
         assertThatThrownBy(() -> append("t", file)).hasMessageContainingAll(file.toString(), "'v'", "newer");
         cluster.rows.append("t", List.of(file, file), AS_STORED);
@@ -184,12 +182,12 @@ class NotedMeaningsTest {
         return Files.copy(file, Path.of(cluster.store("t").location(), "a.parquet"));
     }
 
-    private Path write(ByteBuffer file) throws IOException {
-        return Files.write(Files.createTempFile(folder, "input", ""), file.array());
+    private Path write(byte[] file) throws IOException {
+        return Files.write(Files.createTempFile(folder, "input", ""), file);
     }
 
-    private static ByteBuffer file(SchemaElement column, byte[] value) throws IOException {
-        return OneColumnFile.of(column, new Statistics(), value);
+    private static byte[] file(SchemaElement column, byte[] value) throws IOException {
+        return OneColumnFile.of(column, new Statistics(), value).array();
     }
 
     private static SchemaElement column(Type type) {
