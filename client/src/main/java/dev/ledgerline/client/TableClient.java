@@ -11,6 +11,8 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.RecoveryInfo;
+import dev.ledgerline.api.RecoveryRequest;
 import dev.ledgerline.api.Split;
 import dev.ledgerline.api.SplitPlan;
 import dev.ledgerline.api.TableChange;
@@ -324,5 +326,23 @@ public final class TableClient {
                 routes.read("POST", "/vacuum").query("dryRun", dryRun).lengthy(),
                 true,
                 request -> transport.send(request, reader));
+    }
+
+    /** Keeps the newest version from cleanup and vacuum, until the caller closes the pin. */
+    public Pin pin() {
+        return Pin.ofNewest(routes);
+    }
+
+    /** The first step of {@code ledgerline recover}: asks for a folder to copy a table into. */
+    public RecoveryInfo beginRecovery(RecoveryRequest request) {
+        return transport.send(routes.read("POST", "/recoveries").json(request).lengthy(), RecoveryInfo.class);
+    }
+
+    /** Its last step: makes that folder the table of this name. */
+    public RecoveryInfo publishRecovery(String id) {
+        return transport.send(
+                routes.write("POST", "/recoveries/" + Request.encode(id) + "/commit")
+                        .lengthy(),
+                RecoveryInfo.class);
     }
 }

@@ -49,7 +49,8 @@ class ArchitectureTest {
             "vacuum",
             "verify",
             "prefetch",
-            "table");
+            "table",
+            "backup");
 
     private static final JavaClasses CORE = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

@@ -101,7 +101,7 @@ public final class Cleaner {
                 || !upkeep.cleanup().equals(seen.upkeep().cleanup())
                 || upkeep.repairedSlot() != seen.upkeep().repairedSlot()
                 || !draft.definition().retention().equals(seen.definition().retention())
-                || draft.merges().stream().anyMatch(merge -> merge.readVersion() <= wanted.floorVersion())) {
+                || draft.oldestHeldVersion() <= wanted.floorVersion()) {
             return List.of();
         }
         long horizon = draft.merges().stream()
@@ -116,9 +116,7 @@ public final class Cleaner {
 
     /** The roots from which every version that is still needed can be replayed, newest first. */
     private Stream<RootName> expiredRoots(TableState state) {
-        long needed = state.merges().stream()
-                .mapToLong(Entry.MergeOpened::readVersion)
-                .reduce(table.versions().oldestRetained(state), Math::min);
+        long needed = Math.min(table.versions().oldestRetained(state), state.oldestHeldVersion());
         // A repair may name objects that roots before it had let go of.
         long earliestSlot = Math.max(state.firstSlot() + 1, state.upkeep().repairedSlot());
         Optional<RootName> spared = table.roots()

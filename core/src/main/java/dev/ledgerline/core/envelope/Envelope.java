@@ -35,6 +35,10 @@ public enum Envelope {
     WITNESS('W'),
     MARKER('K'),
     CATALOG('N'),
+    BACKUP('B'),
+    COPY_INDEX('X'),
+    INTENT('I'),
+    PREPARED('Q'),
     /** Not stored: a request or reply between coordinators. */
     MESSAGE('M');
 

@@ -279,6 +279,7 @@ public final class Versions {
         return new LedgerlineException(
                 ErrorCode.VERSION_EXPIRED,
                 what + " is older than the table's retention of "
-                        + Periods.text(head.definition().retention()) + ". Read a newer version.");
+                        + Periods.text(head.definition().retention())
+                        + ", or than its recovery. Read a newer version.");
     }
 }

@@ -95,6 +95,14 @@ public final class Ledger implements AutoCloseable {
         return new Ledger(root, resources, Peers.NONE);
     }
 
+    public Store store() {
+        return root;
+    }
+
+    public Resources resources() {
+        return resources;
+    }
+
     /** Plans over the {@link View}s of all tables. */
     public Planner planner() {
         return planner;
@@ -374,7 +382,7 @@ public final class Ledger implements AutoCloseable {
         tables.all().forEach(table -> table.maintenance().clean());
     }
 
-    static String requireName(String name) {
+    public static String requireName(String name) {
         if (!Catalog.isName(name)) {
             throw LedgerlineException.badRequest(
                     "A table's name has up to 128 letters, digits, '_', '.' and '-', and starts "

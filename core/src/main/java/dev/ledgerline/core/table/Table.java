@@ -294,6 +294,11 @@ public final class Table {
         return on.shared.merges(on.table);
     }
 
+    public TablePins pins() {
+        Served on = resolvedOnce();
+        return new TablePins(on.table, on.shared.router());
+    }
+
     public Vacuum vacuum() {
         Served on = resolvedOnce();
         return new Vacuum(

@@ -124,6 +124,10 @@ final class TableMaintenance {
             leader.merges().tend(keeper::hasResult);
             return true;
         });
+        ifLeading("pin upkeep", leader -> {
+            leader.pins().tend();
+            return true;
+        });
     }
 
     void watch() {

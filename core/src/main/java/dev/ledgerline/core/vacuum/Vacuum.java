@@ -9,7 +9,6 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.ClaimCopies;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.DatedRun;
-import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
@@ -222,18 +221,14 @@ public final class Vacuum {
             }
         }
 
-        /** Those that neither retention nor an open merge needs. */
+        /** Those that neither retention, an open merge nor a pin needs. */
         private List<DatedRun> expired(List<DatedRun> records, TableState state) {
-            long readByMerges = state.merges().stream()
-                    .mapToLong(Entry.MergeOpened::readVersion)
-                    .min()
-                    .orElse(Long.MAX_VALUE);
             List<DatedRun> byDate = records.stream()
                     .filter(run -> run.hasExpired(state.definition().retention(), startMillis))
                     .toList();
             long needed = byDate.isEmpty()
                     ? 0
-                    : Math.min(readByMerges, table.versions().oldestRetained(state));
+                    : Math.min(state.oldestHeldVersion(), table.versions().oldestRetained(state));
             return byDate.stream().filter(run -> run.newestVersion() <= needed).toList();
         }
 

@@ -62,7 +62,7 @@ public final class Inspector {
             case MERGE_PLAN -> MergePlan.class;
             case TASK_RESULT -> Change.class;
             case COMPACTION -> Snapshot.class;
-            case CATALOG, USE, WITNESS, MESSAGE -> Object.class;
+            case CATALOG, USE, WITNESS, BACKUP, COPY_INDEX, INTENT, PREPARED, MESSAGE -> Object.class;
         };
     }
 }

@@ -20,7 +20,8 @@ public final class Api {
                         new TableRoutes(tables, lanes).routes(),
                         new MergeRoutes(tables, receiver, lanes).routes(),
                         new HistoryRoutes(tables, watch, lanes).routes(),
-                        new UpkeepRoutes(tables, lanes).routes())
+                        new UpkeepRoutes(tables, lanes).routes(),
+                        new BackupRoutes(tables, lanes).routes())
                 .flatMap(List::stream)
                 .toList();
     }

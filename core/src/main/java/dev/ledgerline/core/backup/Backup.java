@@ -1,0 +1,336 @@
+package dev.ledgerline.core.backup;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.PinInfo;
+import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.snapshot.DeadRows;
+import dev.ledgerline.core.snapshot.Snapshot;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to copy a pinned version into a {@link BackupFolder}. Not thread-safe.
+ *
+ * <p>While the pin is in the log, neither cleanup nor vacuum takes anything that the version needs, and no path of it is
+ * freed for another file. A pin that has left the log never returns. So if it is still there after the last read, every
+ * read met the version's own file, and only then is the manifest written.
+ */
+public final class Backup {
+    private static final String REMEDY = "No backup was made, and the earlier ones are unchanged. Put the file back or"
+            + " remove its entry, or pass --allow-missing to back up the entry without it.";
+
+    /** How many of the copies that earlier backups made are looked for. If one is gone, all are. */
+    private static final int SAMPLED_COPIES = 10_000;
+
+    private static final Duration SAVE_AT_MOST_EVERY = Duration.ofSeconds(1);
+    private static final Duration SAVE_AT_LEAST_EVERY = Duration.ofMinutes(1);
+
+    private final BackupFolder folder;
+    private final Copier copier;
+    private final Resources resources;
+    private final Options options;
+    private final Tally tally;
+
+    /**
+     * @param allowsMissing whether an entry whose file is unsound is copied without it. If none has a file, it always is
+     * @param readsBack whether all that earlier backups copied is read, and copied again if it is damaged
+     */
+    public record Options(boolean allowsMissing, boolean readsBack) {}
+
+    /** @param target the folder for this name's backups */
+    public Backup(Store target, Copier copier, Options options) {
+        this.folder = new BackupFolder(target, copier.resources());
+        this.copier = copier;
+        this.resources = copier.resources();
+        this.options = options;
+        this.tally = new Tally(options.allowsMissing(), REMEDY);
+    }
+
+    /** @param requirePin asks the sequencer, and throws unless the pin is still in the log */
+    public CopyReport run(PinInfo pin, Runnable requirePin) {
+        Store table = copier.open(pin.location());
+        try (StoredLog log = new StoredLog(table, pin.incarnation(), resources)) {
+            if (!log.isThere()) {
+                throw LedgerlineException.badRequest("The coordinators keep the table in " + pin.location()
+                        + ", but this machine does not see it there. Run the command where it does.");
+            }
+            TableImage image = log.imageAt(pin.version());
+            DataFolders data = new DataFolders(table, image.definition(), copier);
+            requireApart(data);
+            copyRuns(image, log.storage());
+            List<RunRef> index = copyFiles(image, data, requirePin);
+            CopyReport report = tally.reportOn(image);
+            publish(new Manifest(image, index, report.missingFiles()), log, requirePin);
+            return report;
+        } catch (LedgerlineException e) {
+            if (e.code() == ErrorCode.CORRUPT || e.code() == ErrorCode.VERSION_EXPIRED) {
+                // Without the pin, a missing file is no damage.
+                requirePin.run();
+            }
+            throw e instanceof CorruptException damage ? unreadable(damage) : e;
+        }
+    }
+
+    private static LedgerlineException unreadable(CorruptException damage) {
+        return new LedgerlineException(
+                ErrorCode.CORRUPT,
+                "The object " + damage.objectName() + " is missing or damaged. No backup was made, and the earlier ones"
+                        + " are unchanged. Run verify, and then checkpoint --full, which rebuilds what it can.",
+                damage);
+    }
+
+    private void requireApart(DataFolders data) {
+        Store target = folder.store();
+        if (data.contain(target)
+                || !target.list(Placement.METADATA + "/", "", 1).isEmpty()) {
+            throw LedgerlineException.badRequest(
+                    target.location()
+                            + " belongs to a table, so it cannot hold a backup. Nothing was written. Name another store with --to.");
+        }
+    }
+
+    private void copyRuns(TableImage image, Storage source) {
+        List<RunRef> runs = image.storedRuns();
+        LongConsumer done = copier.meter()
+                .begin(
+                        "Copying the entries",
+                        runs.stream().mapToLong(RunRef::bytes).sum(),
+                        "bytes");
+        Storage target = folder.storage();
+        for (RunRef run : runs) {
+            List<String> names = run.objectNames();
+            if (copyAbsent(source, names, done) || options.readsBack() || bytesOf(names) != run.bytes()) {
+                mendUnlessSound(source, names, storage -> storage.readBack(run, Cores.Priority.BULK));
+            }
+        }
+        for (DeadRows.Saved bitmap : image.storedBitmaps()) {
+            List<String> names = List.of(bitmap.id().objectName("dead"));
+            copyAbsent(source, names, bytes -> {});
+            mendUnlessSound(source, names, bitmap::read);
+        }
+    }
+
+    /** Returns whether any was. */
+    private boolean copyAbsent(Storage source, List<String> names, LongConsumer done) {
+        AtomicBoolean copied = new AtomicBoolean();
+        resources.cores().forEachBlocking(names.size(), i -> {
+            String name = names.get(i);
+            long size = folder.store().size(name);
+            if (size >= 0) {
+                folder.store().makeDurable(name);
+            } else {
+                size = source.store().size(name);
+                if (size < 0) {
+                    throw CorruptException.missing(source.store().location() + "/" + name);
+                }
+                new StoredFile(source.store(), name, size).copyTo(folder.store(), name, ContentCheck.NONE, null);
+                copied.set(true);
+            }
+            done.accept(size);
+        });
+        return copied.get();
+    }
+
+    private long bytesOf(List<String> names) {
+        AtomicLong bytes = new AtomicLong();
+        resources
+                .cores()
+                .forEachBlocking(
+                        names.size(), i -> bytes.addAndGet(folder.store().size(names.get(i))));
+        return bytes.get();
+    }
+
+    /** Replaces the damaged ones of {@code names}, from a source that is sound. */
+    private void mendUnlessSound(Storage source, List<String> names, Consumer<Storage> check) {
+        for (Set<String> mended = new HashSet<>(); ; ) {
+            try {
+                check.accept(folder.storage());
+                return;
+            } catch (CorruptException damage) {
+                String name = damage.objectName();
+                if (!names.contains(name) || !mended.add(name)) {
+                    throw damage.renamed(folder.store().location() + "/" + name);
+                }
+                folder.store().delete(List.of(name));
+                check.accept(source);
+                copyAbsent(source, List.of(name), bytes -> {});
+            }
+        }
+    }
+
+    private List<RunRef> copyFiles(TableImage image, DataFolders data, Runnable requirePin) {
+        Snapshot files = filesToCopy(image.files(), data);
+        tally.leftOut(image.files().liveFiles() - files.liveFiles());
+        if (files.liveFiles() == 0) {
+            return List.of();
+        }
+        try (CopyIndex index = new CopyIndex(folder)) {
+            long stride = options.readsBack() ? 1 : files.liveFiles() / SAMPLED_COPIES + 1;
+            if (new Pass(data, index, stride).run(files, requirePin) && stride > 1) {
+                tally.forgetUnsound();
+                new Pass(data, index, 1).run(files, requirePin);
+            }
+            return index.runs();
+        }
+    }
+
+    private Snapshot filesToCopy(Snapshot files, DataFolders data) {
+        if (options.allowsMissing()) {
+            return data.narrow(files, folder.storage());
+        }
+        // The files may all lie elsewhere, but a table that has lost them must not hide the backup that has them.
+        OptionalLong newest = folder.backups().findFirst();
+        Manifest last = newest.isPresent() ? folder.manifestIfSound(newest.getAsLong()) : null;
+        boolean mayLackAll = newest.isEmpty() || (last != null && !last.hasDataFiles());
+        return mayLackAll && data.narrow(files, folder.storage()).liveFiles() == 0 ? Snapshot.EMPTY : files;
+    }
+
+    /**
+     * The pin is asked for after the listing, so no backup of a later table of this name comes before this one. Nor does
+     * one of a later version that has overtaken it.
+     */
+    private void publish(Manifest manifest, StoredLog log, Runnable requirePin) {
+        for (boolean isDone = false; !isDone; ) {
+            long newest = folder.backups().findFirst().orElse(0);
+            requirePin.run();
+            Manifest last = newest == 0 ? null : folder.manifestIfSound(newest);
+            isDone = (last != null && hasOvertaken(last, manifest, log)) || folder.publish(newest + 1, manifest);
+        }
+    }
+
+    /** A version that the log lacks is not a later one: the store has been set back since. */
+    private static boolean hasOvertaken(Manifest other, Manifest own, StoredLog log) {
+        long version = other.image().version();
+        return other.image().tableId().equals(own.image().tableId())
+                && other.missingFiles() <= own.missingFiles()
+                && version > own.image().version()
+                && version <= log.newest().version();
+    }
+
+    /** One walk over the data files, which copies into a folder of its own. */
+    private final class Pass {
+        private final String attempt =
+                HexFormat.of().toHexDigits(resources.platform().randomLong());
+        private final DataFolders data;
+        private final CopyIndex index;
+        private final long stride;
+        private long position = resources.platform().randomLong() >>> 2;
+        private volatile boolean hasMetDamage;
+
+        /** @param stride one in so many of the earlier copies is looked for */
+        Pass(DataFolders data, CopyIndex index, long stride) {
+            this.data = data;
+            this.index = index;
+            this.stride = stride;
+        }
+
+        /** Returns whether an earlier copy was gone. */
+        boolean run(Snapshot files, Runnable requirePin) {
+            LongConsumer done = copier.meter().begin("Copying the data files", files.liveFiles(), "files");
+            Platform platform = resources.platform();
+            long startNanos = platform.nanoTime();
+            long savedNanos = startNanos;
+            try (FileWalk walk = new FileWalk(folder.storage(), files, index.runs())) {
+                for (List<FileWalk.File> batch = walk.nextBatch(); !batch.isEmpty(); batch = walk.nextBatch()) {
+                    index.add(copy(batch, done));
+                    long nowNanos = platform.nanoTime();
+                    if (isTimeToSave(nowNanos - savedNanos, nowNanos - startNanos)) {
+                        save(requirePin);
+                        savedNanos = platform.nanoTime();
+                    }
+                }
+            }
+            save(requirePin);
+            return hasMetDamage;
+        }
+
+        /** The index says whose file each copy is, which only the pin vouches for. */
+        private void save(Runnable requirePin) {
+            requirePin.run();
+            index.save();
+        }
+
+        private static boolean isTimeToSave(long unsavedNanos, long totalNanos) {
+            return unsavedNanos
+                    >= Math.max(SAVE_AT_MOST_EVERY.toNanos(), Math.min(totalNanos / 20, SAVE_AT_LEAST_EVERY.toNanos()));
+        }
+
+        /** Returns the rows that the index lacks. */
+        private RowBatch copy(List<FileWalk.File> batch, LongConsumer done) {
+            List<FileWalk.File> doubtful = new ArrayList<>();
+            for (FileWalk.File file : batch) {
+                if (file.ownCopy() == null || position++ % stride == 0) {
+                    doubtful.add(file);
+                }
+            }
+            done.accept(batch.size() - doubtful.size());
+            @Nullable Copy[] copies = new Copy[doubtful.size()];
+            resources.cores().forEachBlocking(copies.length, i -> {
+                copies[i] = copyOf(doubtful.get(i));
+                done.accept(1);
+            });
+            RowBatch rows = new RowBatch();
+            for (int i = 0; i < copies.length; i++) {
+                Copy copy = copies[i];
+                if (copy != null && !copy.equals(doubtful.get(i).copy())) {
+                    copy.addTo(rows, doubtful.get(i).path());
+                }
+            }
+            return rows;
+        }
+
+        private @Nullable Copy copyOf(FileWalk.File file) {
+            StoredFile source = data.fileOf(file);
+            Copy earlier = file.copy();
+            Copy own = file.ownCopy();
+            try {
+                // Neither a size nor a date shows that a path which is in another run now has the same content.
+                if (earlier != null
+                        && isSound(earlier, file)
+                        && (own != null || source.checksum() == earlier.checksum())) {
+                    return new Copy(earlier.attempt(), earlier.checksum(), file.run());
+                }
+                if (own != null) {
+                    hasMetDamage = true;
+                }
+                int checksum = source.copyTo(
+                        folder.store(), BackupFolder.dataName(attempt, file.path()), copier.check(), null);
+                tally.copied(file.size());
+                return new Copy(attempt, checksum, file.run());
+            } catch (StoredFile.Unsound problem) {
+                tally.unsound(problem);
+                // A lost copy must no longer pass for this entry's.
+                return own == null ? null : new Copy(own.attempt(), own.checksum(), ~file.run());
+            }
+        }
+
+        private boolean isSound(Copy copy, FileWalk.File file) {
+            StoredFile stored =
+                    new StoredFile(folder.store(), BackupFolder.dataName(copy.attempt(), file.path()), file.size());
+            try {
+                return options.readsBack() ? stored.checksum() == copy.checksum() : stored.isThere();
+            } catch (StoredFile.Unsound e) {
+                return false;
+            }
+        }
+    }
+}

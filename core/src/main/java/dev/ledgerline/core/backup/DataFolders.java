@@ -1,0 +1,76 @@
+package dev.ledgerline.core.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.run.KeyBatch;
+import dev.ledgerline.core.snapshot.DeadRows;
+import dev.ledgerline.core.snapshot.LiveRun;
+import dev.ledgerline.core.snapshot.Snapshot;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.Names;
+import dev.ledgerline.core.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Where a table's data files lie: in its folder, and imported ones under its root. Thread-safe. */
+final class DataFolders {
+    private static final int MOST_LISTED = 4096;
+    private static final String METADATA = Placement.METADATA + "/";
+
+    private final Store own;
+    private final @Nullable Store root;
+
+    DataFolders(Store own, TableDefinition definition, Copier copier) {
+        this.own = own;
+        this.root = definition.root() == null ? null : copier.open(definition.root());
+    }
+
+    StoredFile fileOf(FileWalk.File file) {
+        return new StoredFile(file.imported() && root != null ? root : own, file.path(), file.size());
+    }
+
+    /**
+     * {@code files} without entries whose files are surely absent. Where there are few files, a listing tells that however
+     * many entries there are.
+     */
+    Snapshot narrow(Snapshot files, Storage storage) {
+        List<String> names = root == null ? listIfFew() : null;
+        if (names == null) {
+            return files;
+        }
+        KeyBatch paths = new KeyBatch(Math.max(1, names.size()));
+        names.stream().map(name -> name.getBytes(UTF_8)).forEach(path -> paths.add(path, 0, path.length));
+        List<LiveRun> narrowed = new ArrayList<>();
+        for (LiveRun run : files.runs()) {
+            RoaringBitmap rows = new RoaringBitmap();
+            storage.runs().open(run.ref()).find(paths, (key, row) -> rows.add(row));
+            run.dead().mask(storage).removeFrom(rows);
+            if (!rows.isEmpty()) {
+                narrowed.add(new LiveRun(
+                        run.ref(),
+                        new DeadRows(
+                                null, RoaringBitmap.flip(rows, 0L, run.ref().rows()))));
+            }
+        }
+        return new Snapshot(narrowed);
+    }
+
+    private @Nullable List<String> listIfFew() {
+        List<String> names = new ArrayList<>(own.list("", "", MOST_LISTED));
+        names.removeIf(name -> Names.ORDER.compare(name, METADATA) > 0);
+        // Past the log, in which no name has this letter.
+        names.addAll(own.list("", METADATA + Character.toString(Character.MAX_CODE_POINT - 2), MOST_LISTED));
+        return names.size() < MOST_LISTED ? names : null;
+    }
+
+    /** Whether {@code folder} is one of these, or lies in one. */
+    boolean contain(Store folder) {
+        return Stream.concat(Stream.of(own), Stream.ofNullable(root))
+                .anyMatch(data -> (folder.location() + "/").startsWith(data.location() + "/"));
+    }
+}

@@ -1,0 +1,102 @@
+package dev.ledgerline.core.backup;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.sequence.NotSequencerException;
+import dev.ledgerline.core.sequence.Proposal;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Writes the log of a recovered table, before any catalog record names it. It holds no version but its newest. Each step
+ * may be repeated, by any number of processes at once. Not thread-safe.
+ */
+final class FirstSlots {
+    private static final String OPERATION = "recover";
+    private static final int TAKEOVERS = 3;
+
+    private final TableLog table;
+
+    FirstSlots(Store root, String name, Placement placement, Resources resources) {
+        this.table = TableLog.open(root, Binding.unpublished(name, placement), resources);
+    }
+
+    /** Reads the log, which may be empty. */
+    TableState state() {
+        return table.head().look();
+    }
+
+    /** Whether nothing has been committed since the recovery. */
+    static boolean isUntouched(TableState state) {
+        return state.identity() == null || (state.exists() && state.version() == state.oldestVersion());
+    }
+
+    /**
+     * Has the log stand at {@code least} or later, and returns where it stands.
+     *
+     * @param wanted the version to go to, if it stands before {@code least}
+     */
+    long reach(long least, long wanted, String tableId, TableImage image) {
+        for (int takeovers = 1; ; takeovers++) {
+            TableState seen = state();
+            if (seen.identity() != null
+                    && seen.version() >= least
+                    && seen.sequencer() == null
+                    && !seen.isCheckpointDue()) {
+                return seen.version();
+            }
+            try {
+                table.takeover().attempt(seen, "");
+                submit(draft -> draft.identity() == null
+                        ? creation(tableId, image, wanted)
+                        : draft.version() < least && isUntouched(draft) ? skip(draft, wanted) : List.of());
+                TableState root = table.roots().write(table.head().current());
+                submit(draft -> List.of(new Entry.Checkpointed(root.version(), root.slot())));
+                table.takeover().standDown(Duration.ZERO);
+                return root.version();
+            } catch (NotSequencerException e) {
+                if (takeovers == TAKEOVERS) {
+                    throw LedgerlineException.busy("Another coordinator is finishing this recovery. Try again.");
+                }
+            }
+        }
+    }
+
+    private void submit(Proposal proposal) {
+        table.sequencer().submit(proposal);
+    }
+
+    private List<Entry> creation(String tableId, TableImage image, long version) {
+        long nowMillis = table.clock().latestMillis();
+        return List.of(
+                new Entry.FeaturesRequired(image.features()),
+                new Entry.Created(
+                        tableId,
+                        image.definition(),
+                        nowMillis,
+                        KeySearch.mint(table.storage().platform())),
+                new Entry.Recovered(version, image.keys(), image.receipts()),
+                commit(version, nowMillis, new Change(image.files().refs(), List.of(), true, 0), image.epochs()));
+    }
+
+    private List<Entry> skip(TableState draft, long version) {
+        return List.of(
+                new Entry.Recovered(version, List.of(), List.of()),
+                commit(version, Math.max(draft.timeMillis(), table.nowMillis()), Change.EMPTY, draft.epochs()));
+    }
+
+    private Entry commit(long version, long timeMillis, Change change, Map<String, Entry.Epoch> epochs) {
+        String key = KeySearch.mint(table.storage().platform());
+        return new Entry.Commit(
+                version, timeMillis, OPERATION, null, change, List.of(), key, true, null, null, null, epochs);
+    }
+}

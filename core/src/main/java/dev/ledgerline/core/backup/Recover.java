@@ -1,0 +1,163 @@
+package dev.ledgerline.core.backup;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.RecoveryInfo;
+import dev.ledgerline.api.RecoveryRequest;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.log.DatedRun;
+import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.replay.CompactionPolicy;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RunMerger;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.snapshot.LiveRun;
+import dev.ledgerline.core.snapshot.Snapshot;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The caller's side of one recovery: checks a {@link Source} while it copies it into the folder that the
+ * {@linkplain Recoveries coordinators} choose. Nothing names that folder until they publish it, and a repeat goes on in
+ * it. Not thread-safe.
+ */
+public final class Recover {
+    private static final String REMEDY = "Nothing was recovered. Put the file back, choose another --version, or pass"
+            + " --allow-missing to recover the entry without it.";
+
+    private final Copier copier;
+    private final Resources resources;
+    private final Options options;
+    private final Tally tally;
+
+    /** @param version null for the newest */
+    public record Options(@Nullable Long version, boolean replace, boolean allowsMissing) {}
+
+    /** @param source the folder that was read */
+    public record Result(String source, CopyReport copy, RecoveryInfo table) {}
+
+    public Recover(Copier copier, Options options) {
+        this.copier = copier;
+        this.resources = copier.resources();
+        this.options = options;
+        this.tally = new Tally(options.allowsMissing(), REMEDY);
+    }
+
+    /** @param begin with {@code publish}, calls those methods of a coordinator's {@link Recoveries} */
+    public Result run(
+            Store from,
+            String name,
+            Function<RecoveryRequest, RecoveryInfo> begin,
+            Function<String, RecoveryInfo> publish) {
+        try (Source source = new Sources(copier, options.version()).find(from, name)) {
+            TableImage image = source.image();
+            String identity =
+                    String.join(" ", source.location(), image.tableId(), "" + image.version(), "" + image.timeMillis());
+            RecoveryInfo folder = begin.apply(new RecoveryRequest(identity, options.replace()));
+            fill(copier.open(folder.location()), folder.id(), source);
+            return new Result(source.location(), tally.reportOn(image), publish.apply(folder.id()));
+        }
+    }
+
+    private void fill(Store folder, String incarnation, Source source) {
+        Store logFolder = StoredLog.logFolder(folder, incarnation);
+        if (Intent.in(logFolder) == null) {
+            throw LedgerlineException.badRequest("The coordinators keep the table in " + folder.location()
+                    + ", but this machine does not see it there. Run the command where it does.");
+        }
+        try {
+            copyFiles(source, folder);
+            if (Prepared.in(logFolder) == null) {
+                new Prepared(rewrite(source, Storage.in(logFolder, resources))).writeTo(logFolder);
+            }
+        } catch (CorruptException damage) {
+            throw new LedgerlineException(
+                    ErrorCode.CORRUPT,
+                    "The copy in " + source.location() + " is not whole: " + damage.objectName()
+                            + " is missing or damaged. Nothing was recovered. Put it back, or choose another --version.",
+                    damage);
+        }
+    }
+
+    private void copyFiles(Source source, Store folder) {
+        Snapshot files = source.filesToCopy(options.allowsMissing());
+        tally.leftOut(source.image().files().liveFiles() - files.liveFiles());
+        LongConsumer done = copier.meter().begin("Copying the data files", files.liveFiles(), "files");
+        try (FileWalk walk = new FileWalk(source.storage(), files, source.index())) {
+            while (true) {
+                List<FileWalk.File> batch = walk.nextBatch();
+                if (batch.isEmpty()) {
+                    return;
+                }
+                resources.cores().forEachBlocking(batch.size(), i -> {
+                    copy(source.originalOf(batch.get(i)), folder, batch.get(i).path());
+                    done.accept(1);
+                });
+            }
+        }
+    }
+
+    private void copy(Source.@Nullable Original original, Store folder, String path) {
+        if (original == null) {
+            tally.leftOut(1);
+        } else if (new StoredFile(folder, path, original.file().size()).isThere()) {
+            // An earlier attempt checked it before it appeared, and may have died before it was durable.
+            folder.makeDurable(path);
+        } else {
+            try {
+                original.file().copyTo(folder, path, copier.check(), original.checksum());
+                tally.copied(original.file().size());
+            } catch (StoredFile.Unsound problem) {
+                tally.unsound(problem);
+            }
+        }
+    }
+
+    /** Writes the live entries as new runs, one window of arrival each, in which no file is an imported one. All counts as of slot 0. */
+    private TableImage rewrite(Source source, Storage target) {
+        TableImage image = source.image();
+        Storage from = source.storage();
+        long files = image.files().liveFiles();
+        LongConsumer done = copier.meter().begin("Writing the entries", files, "files");
+        List<LiveRun> runs = new ArrayList<>();
+        for (List<LiveRun> window : CompactionPolicy.windows(
+                image.files().runs(), LiveRun::liveRows, CompactionPolicy.largestRunRows(files))) {
+            RunRef run = adopt(from.open(new Snapshot(window)), target);
+            if (run != null) {
+                runs.add(LiveRun.whole(run));
+                done.accept(run.rows());
+            }
+        }
+        List<DatedRun> keys = new ArrayList<>();
+        for (DatedRun old : image.keys()) {
+            RunRef run = adopt(from.openWhole(List.of(old.ref())), target);
+            keys.add(
+                    new DatedRun(Objects.requireNonNull(run), old.count(), old.newestMillis(), old.newestVersion(), 0));
+        }
+        List<Receipt> receipts = image.receipts().stream()
+                .map(old -> new Receipt(old.key(), old.outcome(), old.version(), old.timeMillis(), 0))
+                .toList();
+        return new TableImage(
+                image.features(),
+                image.tableId(),
+                image.version(),
+                image.timeMillis(),
+                image.definition().withRoot(null),
+                image.epochs(),
+                new Snapshot(runs),
+                keys,
+                receipts);
+    }
+
+    private static @Nullable RunRef adopt(List<MaskedRun> runs, Storage target) {
+        return target.readBack(RunMerger.mergeAsOwnFiles(runs, target.runs(), 0), Cores.Priority.BULK);
+    }
+}

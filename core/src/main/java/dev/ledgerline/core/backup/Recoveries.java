@@ -1,0 +1,199 @@
+package dev.ledgerline.core.backup;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.RecoveryInfo;
+import dev.ledgerline.api.RecoveryRequest;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.table.Ledger;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator's side of the recoveries of one name. It chooses the folder that the caller {@linkplain Recover fills},
+ * and reads and writes no other. Each call may be repeated, at any coordinator. Thread-safe.
+ */
+public final class Recoveries {
+    private static final Pattern ID = Pattern.compile("[0-9a-f]{16}");
+
+    /** One version is always skipped, so whoever follows the old table's commits meets a gap, and not all files as new. */
+    private static final long GAP = 2;
+
+    /** The room that a busy table gets for its last commits. It grows fourfold each time that it was too little. */
+    private static final long FIRST_MARGIN = 256;
+
+    private static final int ATTEMPTS = 8;
+
+    private final Ledger ledger;
+    private final Store root;
+    private final Resources resources;
+    private final Catalog catalog;
+    private final String name;
+
+    public Recoveries(Ledger ledger, String name) {
+        this.ledger = ledger;
+        this.root = ledger.store();
+        this.resources = ledger.resources();
+        this.catalog = new Catalog(root, resources);
+        this.name = Ledger.requireName(name);
+    }
+
+    /** Gives the folder of an earlier attempt with this source, if there is one. */
+    public RecoveryInfo begin(RecoveryRequest request) {
+        String source = KeySearch.hash(request.source());
+        // Asking also finishes a drop or a recovery whose process died after its seal.
+        boolean wasTaken = isTaken();
+        CatalogRecord last = catalog.newest(name);
+        if (!request.replace() && last != null && last.placement() != null && (wasTaken || isTaken())) {
+            throw taken(last.placement(), source);
+        }
+        for (String folder : root.folders("")) {
+            String id = folder.substring(Math.max(0, folder.length() - 16));
+            if (ID.matcher(id).matches() && placementOf(id).location().equals(folder) && canGoOn(id, last, source)) {
+                return info(placementOf(id), null, last);
+            }
+        }
+        Platform platform = resources.platform();
+        Placement placement = Placement.fresh(name, false, platform);
+        new Intent(last, source, new UUID(platform.randomLong(), platform.randomLong()).toString())
+                .writeTo(placement.logFolder(root));
+        return info(placement, null, last);
+    }
+
+    /** Makes a folder that has been filled the table of this name, unless the name has changed hands since it was chosen. */
+    public RecoveryInfo publish(String id) {
+        Placement placement = placementOf(id);
+        Intent intent = ID.matcher(id).matches() ? Intent.in(placement.logFolder(root)) : null;
+        if (intent == null) {
+            throw LedgerlineException.notFound("There is no such recovery of " + name + ".");
+        }
+        Prepared prepared = Prepared.in(placement.logFolder(root));
+        if (prepared == null) {
+            throw new LedgerlineException(
+                    ErrorCode.CONFLICT, "The copy is not finished. Nothing was written. Run recover again.");
+        }
+        TableImage image = prepared.image();
+        FirstSlots log = new FirstSlots(root, name, placement, resources);
+        long earlier = Math.max(image.version(), lastVersionBeforeDrop(intent.follows()));
+        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            if (isPublished(placement, intent)) {
+                return info(placement, log.state().oldestVersion(), intent.follows());
+            }
+            // The log goes higher only once the old table has passed it, after which no earlier attempt can publish it.
+            long least = Math.max(earlier, ledger.highestVersion(name)) + GAP;
+            long margin = attempt == 0 ? 0 : FIRST_MARGIN << (2 * attempt - 2);
+            long version = log.reach(least, least + margin, intent.tableId(), image);
+            try {
+                ledger.bind(
+                        name,
+                        intent.follows(),
+                        placement,
+                        intent.tableId(),
+                        KeySearch.hash(intent.tableId()),
+                        version - GAP);
+                return info(placement, version, intent.follows());
+            } catch (LedgerlineException e) {
+                if (e.code() != ErrorCode.CONFLICT) {
+                    throw e;
+                }
+            }
+        }
+        throw LedgerlineException.busy("The table " + name + " kept overtaking its recovery. Run recover again.");
+    }
+
+    private boolean isPublished(Placement placement, Intent intent) {
+        CatalogRecord follows = intent.follows();
+        CatalogRecord next = catalog.read(name, follows == null ? 0 : follows.number() + 1);
+        if (next != null && !placement.equals(next.placement())) {
+            throw new LedgerlineException(
+                    ErrorCode.CONFLICT,
+                    "The table " + name + " was created, dropped or recovered during this recovery, which therefore"
+                            + " changed nothing. Remove "
+                            + placement.folder(root).location()
+                            + ", and look at the table before you run recover again.");
+        }
+        return next != null;
+    }
+
+    private long lastVersionBeforeDrop(@Nullable CatalogRecord drop) {
+        CatalogRecord before = drop == null || drop.placement() != null || drop.number() == 0
+                ? null
+                : catalog.read(name, drop.number() - 1);
+        Placement placement = before == null ? null : before.placement();
+        if (placement == null) {
+            return 0;
+        }
+        try (StoredLog log = new StoredLog(placement.folder(root), placement.incarnation(), resources)) {
+            return log.beforeDamage().version();
+        }
+    }
+
+    private boolean isTaken() {
+        try {
+            ledger.table(name).describe(At.newest());
+            return true;
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.NOT_FOUND && e.code() != ErrorCode.CORRUPT) {
+                throw e;
+            }
+            return e.code() == ErrorCode.CORRUPT;
+        }
+    }
+
+    /** Tells the repeat of a recovery that died after its last step that nothing is left to do. */
+    private LedgerlineException taken(Placement holder, String source) {
+        Intent intent = soundIntentIn(holder);
+        String origin =
+                intent != null && intent.source().equals(source) ? ", and it was recovered from this very copy" : "";
+        return new LedgerlineException(
+                ErrorCode.CONFLICT,
+                "The table " + name + " exists already" + origin
+                        + ". Nothing was written. Pass --replace to end it, or recover under another name.");
+    }
+
+    private @Nullable Intent soundIntentIn(Placement placement) {
+        try {
+            return Intent.in(placement.logFolder(root));
+        } catch (CorruptException e) {
+            return null;
+        }
+    }
+
+    /** A log that has had commits was served once, under a catalog that has been lost. */
+    private boolean canGoOn(String id, @Nullable CatalogRecord last, String source) {
+        Placement placement = placementOf(id);
+        try {
+            Intent intent = Intent.in(placement.logFolder(root));
+            return intent != null
+                    && intent.source().equals(source)
+                    && Objects.equals(intent.follows(), last)
+                    && FirstSlots.isUntouched(new FirstSlots(root, name, placement, resources).state());
+        } catch (CorruptException e) {
+            return false;
+        }
+    }
+
+    /** Never the name's own folder, in which a copy made by hand may lie. */
+    private Placement placementOf(String id) {
+        return Placement.of(name, false, id);
+    }
+
+    private RecoveryInfo info(Placement placement, @Nullable Long version, @Nullable CatalogRecord follows) {
+        Placement former = follows == null ? null : follows.placement();
+        return new RecoveryInfo(
+                placement.incarnation(),
+                placement.folder(root).location(),
+                version,
+                former == null ? null : former.folder(root).location());
+    }
+}

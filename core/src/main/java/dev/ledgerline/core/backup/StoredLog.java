@@ -1,0 +1,110 @@
+package dev.ledgerline.core.backup;
+
+import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.FolderLogs;
+import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.disk.Spill;
+import dev.ledgerline.core.disk.SpillOverlay;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.replay.History;
+import dev.ledgerline.core.replay.Replay;
+import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.replay.Roots;
+import dev.ledgerline.core.replay.Versions;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.state.Transitions;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a log of any format straight from its folder, whether or not a catalog names it, and writes nothing there. */
+final class StoredLog implements AutoCloseable {
+    private final Store folder;
+    private final String incarnation;
+    private final Spill spill;
+    private final Storage storage;
+    private final Log log;
+    private final Roots roots;
+    private final History history;
+
+    /** @param folder the table's */
+    StoredLog(Store folder, String incarnation, Resources resources) {
+        this.folder = folder;
+        this.incarnation = incarnation;
+        this.spill = resources.disk().newSpill();
+        // A replay that goes around damage folds commits into runs of its own.
+        this.storage = Storage.in(new SpillOverlay(logFolder(folder, incarnation), spill), resources);
+        this.log =
+                new Log(storage, Binding.unpublished(folder.location(), new Placement(folder.location(), incarnation)));
+        this.roots = new Roots(storage, log);
+        this.history = new History(storage, log, roots);
+    }
+
+    static Store logFolder(Store folder, String incarnation) {
+        return folder.under(Placement.METADATA + (incarnation.isEmpty() ? "" : "/" + incarnation));
+    }
+
+    Storage storage() {
+        return storage;
+    }
+
+    boolean isThere() {
+        return new FolderLogs(folder).logs().contains(incarnation);
+    }
+
+    /** The state at the end of the log, which must have no hole. */
+    TableState newest() {
+        return history.newest(List.of(), Set.of());
+    }
+
+    /** The state before the first slot that is lost or damaged. */
+    TableState beforeDamage() {
+        TableState root = roots.newestFirst()
+                .flatMap(name -> Stream.ofNullable(readIfSound(name)))
+                .findFirst()
+                .orElse(TableState.BLANK);
+        Replay replay = new Replay(storage, log, Transitions.trusting(storage), root);
+        try {
+            for (Slot slot = log.read(root.slot() + 1); slot != null; slot = log.read(slot.number() + 1)) {
+                replay.tryNext(slot);
+            }
+            return replay.state();
+        } catch (CorruptException damage) {
+            return replay.state();
+        }
+    }
+
+    /** A version that the log has, even if it is damaged further on. */
+    TableImage imageAt(long version) {
+        TableState head;
+        try {
+            head = newest();
+        } catch (CorruptException damage) {
+            head = beforeDamage();
+            if (head.identity() == null || head.version() < version) {
+                throw damage;
+            }
+        }
+        Versions.requireReplayable(head, version);
+        return TableImage.of(head.version() == version ? head : history.replayTo(head, version, Set.of()));
+    }
+
+    private @Nullable TableState readIfSound(RootName name) {
+        try {
+            return roots.read(name);
+        } catch (CorruptException e) {
+            return null;
+        }
+    }
+
+    @Override
+    public void close() {
+        spill.close();
+    }
+}

@@ -1,0 +1,64 @@
+package dev.ledgerline.core.backup;
+
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.log.DatedRun;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Features;
+import dev.ledgerline.core.log.Layout;
+import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.snapshot.DeadRows;
+import dev.ledgerline.core.snapshot.Snapshot;
+import dev.ledgerline.core.state.TableState;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * One version of a table, without its history or its upkeep.
+ *
+ * @param keys with {@code receipts}, the idempotency keys of this version and earlier ones
+ */
+record TableImage(
+        @Tag("f") Features features,
+        @Tag("i") String tableId,
+        @Tag("v") long version,
+        @Tag("t") long timeMillis,
+        @Tag("d") TableDefinition definition,
+        @Tag("e") Map<String, Entry.Epoch> epochs,
+        @Tag("l") Snapshot files,
+        @Tag("k") List<DatedRun> keys,
+        @Tag("r") List<Receipt> receipts) {
+    TableImage {
+        // A copy is a write: it would lose what an unknown feature keeps elsewhere.
+        features.requireWritable();
+    }
+
+    static TableImage of(TableState state) {
+        Layout layout = state.layout();
+        return new TableImage(
+                state.features(),
+                state.id(),
+                state.version(),
+                state.timeMillis(),
+                state.definition(),
+                state.epochs(),
+                layout.files(),
+                layout.keys(),
+                layout.receipts());
+    }
+
+    /** The runs that it names and does not carry. */
+    List<RunRef> storedRuns() {
+        return Stream.concat(files.refs().stream(), DatedRun.refs(keys).stream())
+                .filter(run -> !run.isInline())
+                .toList();
+    }
+
+    List<DeadRows.Saved> storedBitmaps() {
+        return files.runs().stream()
+                .flatMap(run -> Stream.ofNullable(run.dead().saved()))
+                .toList();
+    }
+}
