@@ -14,6 +14,8 @@ public final class Decisions {
     private final Store store;
 
     /**
+     * What holds for all copies of a request.
+     *
      * @param number of a record of the name; null if the request is refused, or took effect in format 2
      * @param tableId the table that it created or dropped in format 2, which had no records
      */

@@ -172,7 +172,8 @@ public final class Workspace implements AutoCloseable {
 
     /** The table's folder in the store, or the one that it will get. */
     String location() {
-        return locationOf(table, storeForWatching());
+        // MinIO's own folders are no store, and a relayed table is always the first of its name.
+        return relayedStore == null ? locationOf(table, store) : table;
     }
 
     private static String locationOf(String table, String store) {
