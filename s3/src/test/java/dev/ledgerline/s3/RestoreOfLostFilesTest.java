@@ -74,7 +74,7 @@ class RestoreOfLostFilesTest {
     }
 
     @Test
-    void theRepeatOfARefusedRestoreNamesTheFileWhileItIsMissing() {
+    void theRepeatOfARefusedRestoreNamesTheFileThatWasMissing() {
         inVersionedBucket((store, before) -> {
             TableFixture.commit(before, Edit.add("taken", 1), true, CommitOptions.NONE);
             TableFixture.commit(before, Edit.remove("taken"), true, CommitOptions.NONE);
@@ -87,8 +87,7 @@ class RestoreOfLostFilesTest {
 
             store.create("t/taken", ByteBuffer.allocate(1));
             assertThatThrownBy(() -> table.restore(1, keyed))
-                    .hasMessageContaining("another key")
-                    .hasMessageNotContaining("its file");
+                    .hasMessageContainingAll("its file taken", "was refused at version 2", "another key");
             assertThat(table.restore(1, CommitOptions.NONE.withIdempotencyKey("second")))
                     .isEqualTo(3);
         });

@@ -113,7 +113,10 @@ final class Footer implements Retained {
     }
 
     List<StreamId> streams() {
-        return Arrays.stream(streamCodes).mapToObj(StreamId::ofCode).toList();
+        return Arrays.stream(streamCodes)
+                .filter(StreamId::isKnown)
+                .mapToObj(StreamId::ofCode)
+                .toList();
     }
 
     @Override
@@ -136,9 +139,6 @@ final class Footer implements Retained {
         int keyZones = isManifest ? zones : Layout.groups(zoneStarts[zones], Layout.SEGMENT_ROWS);
         KeyZones keys = KeyZones.readFrom(in, keyZones);
         int[] streamCodes = readAscending(in, in.remaining(), Integer.MAX_VALUE);
-        for (int code : streamCodes) {
-            check(StreamId.isCode(code), "a stream is of an unknown sort");
-        }
         int leading = isManifest ? zones : PartSections.leading(keyZones);
         return new Footer(
                 version, zoneStarts, keys, streamCodes, Extents.readFrom(in, leading + streamCodes.length), leading);

@@ -19,6 +19,9 @@ public record StreamId(Role role, int column, Kind kind) {
 
     public static final StreamId REASONS = new StreamId(Role.REASON, 0, Kind.BYTES);
 
+    /** A role's bits beyond the first three lie above the column, so the codes of the first eight are as they were. */
+    private static final int HIGH_ROLE_SHIFT = 21;
+
     private static final Role[] ROLES = Role.values();
     private static final Kind[] KINDS = Kind.values();
 
@@ -61,18 +64,23 @@ public record StreamId(Role role, int column, Kind kind) {
         return new StreamId(Role.PARTITION, partitionColumn, kind);
     }
 
-    static boolean isCode(int code) {
-        return (code >>> 2 & 7) < ROLES.length && code >>> 5 < MAX_COLUMNS;
+    /** False for a role of a later release. A reader passes such a stream over, and a merge leaves it out. */
+    static boolean isKnown(int code) {
+        return roleIn(code) < ROLES.length;
+    }
+
+    private static int roleIn(int code) {
+        return (code >>> HIGH_ROLE_SHIFT) << 3 | (code >>> 2 & 7);
     }
 
     static StreamId ofCode(int code) {
-        return new StreamId(ROLES[code >>> 2 & 7], code >>> 5, KINDS[code & 3]);
+        return new StreamId(ROLES[roleIn(code)], code >>> 5 & (MAX_COLUMNS - 1), KINDS[code & 3]);
     }
 
     /** The stored form. Streams lie in the order of their codes, which keeps a column's streams together. */
     @SuppressWarnings("EnumOrdinal")
     public int code() {
-        return column << 5 | role.ordinal() << 2 | kind.code();
+        return (role.ordinal() >>> 3) << HIGH_ROLE_SHIFT | column << 5 | (role.ordinal() & 7) << 2 | kind.code();
     }
 
     @Override

@@ -68,7 +68,9 @@ final class StreamMerger {
         BitSet codes = new BitSet();
         for (BlockSlice slice : slices) {
             for (int code : slice.part().footer.streamCodes()) {
-                codes.set(code);
+                if (StreamId.isKnown(code)) {
+                    codes.set(code);
+                }
             }
             if (slice.part().derives(StreamId.SUSPECTS)) {
                 codes.set(StreamId.SUSPECTS.code());

@@ -1,0 +1,12 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.core.state.TableState;
+
+/** Lets tests of other packages see a table's state. */
+public final class States {
+    private States() {}
+
+    public static TableState newestOf(Table table) {
+        return table.log().current();
+    }
+}
