@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class LedgerlineClient implements AutoCloseable {
     private final Transport transport;
     private final Map<String, VersionFloor> floors = new ConcurrentHashMap<>();
+    private final Map<String, NewestPosition> positions = new ConcurrentHashMap<>();
 
     LedgerlineClient(Transport transport) {
         this.transport = transport;
@@ -68,7 +69,11 @@ public final class LedgerlineClient implements AutoCloseable {
 
     /** A cheap handle. Whether the table exists shows when it is used. */
     public TableClient table(String name) {
-        return new TableClient(transport, name, floors.computeIfAbsent(name, unused -> new VersionFloor()));
+        return new TableClient(
+                transport,
+                name,
+                floors.computeIfAbsent(name, unused -> new VersionFloor()),
+                positions.computeIfAbsent(name, unused -> new NewestPosition()));
     }
 
     /** Creates a table, or fails with {@code conflict} if it exists. */

@@ -44,13 +44,13 @@ public final class TableClient {
     private final Transport transport;
     private final TableRoutes routes;
 
-    TableClient(Transport transport, String name, VersionFloor floor) {
+    TableClient(Transport transport, String name, VersionFloor floor, NewestPosition position) {
         if (name.isEmpty() || name.equals(".") || name.equals("..") || name.contains("/")) {
             throw LedgerlineException.badRequest("'" + name + "' is not a table name.");
         }
         this.name = name;
         this.transport = transport;
-        this.routes = new TableRoutes(transport, "/v1/tables/" + Request.encode(name), floor, null);
+        this.routes = new TableRoutes(transport, "/v1/tables/" + Request.encode(name), floor, position, null);
         transport.testFitnessWith(routes.path());
     }
 
@@ -73,7 +73,7 @@ public final class TableClient {
     }
 
     void create(TableDefinition definition, @Nullable String key) {
-        routes.version(TableRoutes.keyed(routes.write("PUT", ""), key).json(definition));
+        routes.version(routes.nameChange("PUT", key).json(definition));
     }
 
     public TableInfo describe() {
@@ -103,11 +103,15 @@ public final class TableClient {
     /** Like {@link #commit(Actions, CommitOptions)}, and tells whether the commit was skipped for its epoch. */
     public CommitResult commitForResult(Actions actions, CommitOptions options) {
         Request request = actions.attachTo(commitRequest("/commits", options));
-        return routes.change(request, options.version() == null && options.readVersion() == null, routes::result);
+        return routes.keyedChange(
+                request,
+                options.idempotencyKey(),
+                options.version() == null && options.readVersion() == null,
+                routes::result);
     }
 
     private Request commitRequest(String route, CommitOptions options) {
-        return TableRoutes.keyed(routes.write("POST", route), options.idempotencyKey())
+        return routes.write("POST", route)
                 .query("version", options.version())
                 .query("readVersion", options.readVersion())
                 .query("where", options.where())
@@ -244,15 +248,14 @@ public final class TableClient {
                 CommitInfo.class);
     }
 
-    /** Adds columns or changes the retention, and returns a version that has the change. */
+    /** Adds columns, or changes the retention or properties, and returns a version that has the change. */
     public long alter(TableChange change) {
         return alter(change, null);
     }
 
     /** Give an idempotency key of your own if the change may be repeated after this process has crashed. */
     public long alter(TableChange change, @Nullable String idempotencyKey) {
-        return routes.change(
-                TableRoutes.keyed(routes.write("PATCH", ""), idempotencyKey).json(change), true, routes::version);
+        return routes.keyedChange(routes.write("PATCH", "").json(change), idempotencyKey, true, routes::version);
     }
 
     /**
@@ -260,33 +263,33 @@ public final class TableClient {
      * options it takes the key, the version, the operation and the author, and is refused with any other.
      */
     public long restore(long version, CommitOptions options) {
-        return routes.change(
+        return routes.keyedChange(
                 commitRequest("/restore", options)
                         .json(Map.of("version", version))
                         .lengthy(),
+                options.idempotencyKey(),
                 false,
                 routes::version);
     }
 
     public void drop() {
-        drop(routes.write("DELETE", ""));
+        drop(routes.nameChange("DELETE", null));
     }
 
     /** Drops the table only if that is still its newest version, and fails with {@code conflict} otherwise. */
     public void dropAt(long version) {
-        drop(routes.write("DELETE", "").query("version", version));
+        drop(routes.nameChange("DELETE", null).query("version", version));
     }
 
     private void drop(Request drop) {
-        routes.change(TableRoutes.keyed(drop, null), true, request -> transport.send(request, Response::status));
+        routes.change(drop, true, request -> transport.send(request, Response::status));
     }
 
     /** Plans a merge. Its tasks and its commit are reached through {@link #merge}. */
     public MergeInfo openMerge(MergeRequest request) {
-        return routes.change(
-                TableRoutes.keyed(routes.write("POST", "/merges"), null)
-                        .json(request)
-                        .lengthy(),
+        return routes.keyedChange(
+                routes.write("POST", "/merges").json(request).lengthy(),
+                null,
                 request.readVersion() == null,
                 named -> transport.send(named, MergeInfo.class));
     }

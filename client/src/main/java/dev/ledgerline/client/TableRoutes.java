@@ -5,9 +5,13 @@ import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.PositionException;
 import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.client.transport.Request;
+import dev.ledgerline.client.transport.Response;
 import dev.ledgerline.client.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -23,17 +27,30 @@ record TableRoutes(
         Transport transport,
         String path,
         VersionFloor floor,
+        NewestPosition position,
         @Nullable String pinnedId) {
+    /** A position goes stale when keys are forgotten, which takes longer than a round trip. */
+    private static final int MAX_RENEWALS = 3;
+
     TableRoutes pinnedTo(String id) {
-        return new TableRoutes(transport, path, floor, id);
+        return new TableRoutes(transport, path, floor, position, id);
     }
 
     Request read(String method, String route) {
-        return pinned(Request.read(method, path + route));
+        return positioned(pinned(Request.read(method, path + route)));
     }
 
     Request write(String method, String route) {
-        return pinned(Request.write(method, path + route));
+        return positioned(pinned(Request.write(method, path + route)));
+    }
+
+    /** A create or a drop. It is about the name, whose keys are kept for good, and so states no position. */
+    Request nameChange(String method, @Nullable String key) {
+        return keyed(pinned(Request.write(method, path)), key);
+    }
+
+    private Request positioned(Request request) {
+        return position.statedIn(request.onSuccess(position::note));
     }
 
     private Request pinned(Request request) {
@@ -68,6 +85,31 @@ record TableRoutes(
         }
     }
 
+    /** Like {@link #change}, for a write whose key is kept for a time. Its position keeps a late copy of it out. */
+    <T> T keyedChange(Request request, @Nullable String key, boolean anyTable, Function<Request, T> send) {
+        return change(keyed(request, key), anyTable, named -> withFreshPosition(named, send));
+    }
+
+    private <T> T withFreshPosition(Request request, Function<Request, T> send) {
+        for (int renewals = 0; ; renewals++) {
+            if (renewals > 0 || !position.isFresh()) {
+                transport.send(
+                        positioned(Request.read("GET", path).header("Cache-Control", "no-cache")), this::description);
+            }
+            try {
+                return send.apply(position.statedIn(request));
+            } catch (Refusal refusal) {
+                // The transport passes this on only if no other copy can have arrived.
+                if (refusal.position() != PositionException.Reason.STALE) {
+                    throw refusal;
+                } else if (renewals == MAX_RENEWALS) {
+                    throw LedgerlineException.busy("The table forgets keys faster than this write can be sent."
+                            + " Nothing was written. Split it, or give the table a longer keyRetention.");
+                }
+            }
+        }
+    }
+
     /**
      * Runs reads that go on from {@code version} of the table that this client last saw, and so must never reach the
      * next table of its name. From version 0, the table that has the name now will do.
@@ -98,10 +140,18 @@ record TableRoutes(
     }
 
     private String newestId() {
-        return transport.send(Request.read("GET", path), reply -> {
-            floor.raise(reply, reply.json(JsonNode.class).path("version").asLong());
+        return transport.send(positioned(Request.read("GET", path)), reply -> {
+            floor.raise(reply, description(reply).path("version").asLong());
             return VersionFloor.tableId(reply);
         });
+    }
+
+    private JsonNode description(Response reply) throws IOException {
+        JsonNode table = reply.json(JsonNode.class);
+        if (table.has("keyRetention")) {
+            position.noteKeyRetention(Json.mapper().treeToValue(table.get("keyRetention"), Duration.class));
+        }
+        return table;
     }
 
     /** Sends a write that answers with a version. */
@@ -132,7 +182,7 @@ record TableRoutes(
     }
 
     /** Gives a write the key that makes it safe to send again, minting one if the caller has none. */
-    static Request keyed(Request request, @Nullable String key) {
+    private static Request keyed(Request request, @Nullable String key) {
         return request.header(
                 Transport.IDEMPOTENCY_KEY, key == null ? UUID.randomUUID().toString() : key);
     }

@@ -1,5 +1,6 @@
 package dev.ledgerline.client;
 
+import dev.ledgerline.api.Position;
 import dev.ledgerline.client.transport.Response;
 import java.io.IOException;
 import java.util.Objects;
@@ -11,8 +12,19 @@ import java.util.Objects;
 final class VersionFloor {
     static final String TABLE_ID = "Ledgerline-Table-Id";
 
-    /** The id is kept because a table that is dropped and created again rightly starts over. */
-    private record Seen(String tableId, long version) {}
+    /** A table that is created again rightly starts over, and one that is recovered may have lost versions. */
+    private record Seen(String tableId, String incarnation, long version) {
+        static final Seen NOTHING = new Seen("", "", -1);
+
+        static Seen in(Response reply, long version) {
+            Position position = Position.parse(reply.header(Position.HEADER));
+            return new Seen(VersionFloor.tableId(reply), position == null ? "" : position.incarnation(), version);
+        }
+
+        boolean isOfSameLog(Seen other) {
+            return tableId.equals(other.tableId) && incarnation.equals(other.incarnation);
+        }
+    }
 
     /** Vets one reply to a read of the newest version. */
     interface Check {
@@ -20,7 +32,7 @@ final class VersionFloor {
         void accept(Response reply, long version) throws IOException;
     }
 
-    private volatile Seen highest = new Seen("", -1);
+    private volatile Seen highest = Seen.NOTHING;
 
     /** The table that last answered each thread, which is the one that its version numbers are of. */
     private final ThreadLocal<String> answeredThread = ThreadLocal.withInitial(() -> "");
@@ -29,7 +41,7 @@ final class VersionFloor {
     Check before(boolean newest) {
         Seen floor = highest;
         return (reply, version) -> {
-            if (newest && version < floor.version() && floor.tableId().equals(tableId(reply))) {
+            if (newest && version < floor.version() && floor.isOfSameLog(Seen.in(reply, version))) {
                 throw new IOException(
                         "it answered with version " + version + " after version " + floor.version() + " was seen");
             }
@@ -38,10 +50,10 @@ final class VersionFloor {
     }
 
     synchronized void raise(Response reply, long version) {
-        String tableId = tableId(reply);
-        answeredThread.set(tableId);
-        if (version > highest.version() || !tableId.equals(highest.tableId())) {
-            highest = new Seen(tableId, version);
+        Seen seen = Seen.in(reply, version);
+        answeredThread.set(seen.tableId());
+        if (version > highest.version() || !seen.isOfSameLog(highest)) {
+            highest = seen;
         }
     }
 
@@ -49,7 +61,7 @@ final class VersionFloor {
     synchronized void forget(String tableId) {
         answeredThread.remove();
         if (tableId.equals(highest.tableId())) {
-            highest = new Seen("", -1);
+            highest = Seen.NOTHING;
         }
     }
 

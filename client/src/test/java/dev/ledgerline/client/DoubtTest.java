@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Split;
@@ -75,80 +74,6 @@ class DoubtTest extends Fakes {
     }
 
     @Test
-    void aKeyedWriteIsDatedByTheCoordinatorsClockOnceThatIsKnown() throws IOException {
-        long startMillis = System.currentTimeMillis();
-        long aheadMillis = startMillis + Duration.ofDays(3).toMillis();
-        String refusal = problem(ErrorCode.OUTCOME_UNKNOWN)
-                .replaceFirst("\r\n", "\r\nLedgerline-Time-Ms: " + aheadMillis + "\r\n");
-        FakeCoordinator fake = answering(refusal, version(1));
-
-        assertThat(table(fake).commit(Actions.streamed(sink -> sink.remove("a"))))
-                .isOne();
-
-        long tookMillis = System.currentTimeMillis() - startMillis;
-        List<Long> sent = fake.received.stream()
-                .map(request -> Long.valueOf(request.headers().get("ledgerline-sent-ms")))
-                .toList();
-        assertThat(sent).hasSize(2);
-        assertThat(sent.get(0)).isBetween(startMillis - 1000, startMillis + tookMillis + 1000);
-        assertThat(sent.get(1)).isBetween(aheadMillis - 1000, aheadMillis + tookMillis + 1000);
-    }
-
-    @Test
-    void aWriteIsNeverDatedAheadOfTheCoordinatorsClock() throws IOException {
-        assertNotDatedAhead(true);
-    }
-
-    @Test
-    @KnownBug("copy-older-than-its-key")
-    void norWhereAProxyAnswersForHealthItself() throws IOException {
-        assertNotDatedAhead(false);
-    }
-
-    private void assertNotDatedAhead(boolean healthTellsTheTime) throws IOException {
-        long behindMillis = System.currentTimeMillis() - Duration.ofDays(3).toMillis();
-        String reply = version(1).replaceFirst("\r\n", "\r\nLedgerline-Time-Ms: " + behindMillis + "\r\n");
-        FakeCoordinator fake = answering(reply, reply);
-        if (healthTellsTheTime) {
-            fake.health = reply;
-        }
-
-        table(fake).commit(Actions.streamed(sink -> sink.remove("a")));
-
-        assertThat(fake.received).allSatisfy(request -> assertThat(
-                        Long.parseLong(request.headers().getOrDefault("ledgerline-sent-ms", "0")))
-                .isLessThan(behindMillis + Duration.ofDays(1).toMillis()));
-    }
-
-    @Test
-    void norIsItsRepeatAtAnotherCoordinator() throws IOException {
-        long behindMillis = System.currentTimeMillis() - Duration.ofDays(3).toMillis();
-        String reply = version(1).replaceFirst("\r\n", "\r\nLedgerline-Time-Ms: " + behindMillis + "\r\n");
-        AtomicInteger turn = new AtomicInteger();
-        FakeCoordinator.Script losesOnce = request -> turn.getAndIncrement() == 0 ? null : reply;
-        FakeCoordinator[] fakes = {coordinator(losesOnce), coordinator(losesOnce)};
-        Stream.of(fakes).forEach(fake -> fake.health = reply);
-
-        table(fakes).commit(ONE_FILE);
-
-        assertThat(Stream.of(fakes).flatMap(fake -> fake.received.stream()))
-                .hasSizeGreaterThan(1)
-                .allSatisfy(
-                        request -> assertThat(Long.parseLong(request.headers().get("ledgerline-sent-ms")))
-                                .isLessThan(behindMillis + Duration.ofDays(1).toMillis()));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {200, 401, 404, 503})
-    void aProxyThatAnswersForHealthItselfStopsNoWrite(int status) throws IOException {
-        FakeCoordinator fake = answering(version(1));
-        fake.health = reply(status, "Connection: close\r\n", "<html>");
-
-        assertThat(table(fake).commitForResult(ONE_FILE, CommitOptions.NONE).followsLostReply())
-                .isFalse();
-    }
-
-    @Test
     void aSourceThatFailsAfterALostReplyLeavesTheOutcomeUnknown() throws IOException {
         FakeCoordinator fake = answering(null, version(1));
         AtomicInteger attempts = new AtomicInteger();
@@ -164,15 +89,6 @@ class DoubtTest extends Fakes {
         assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
         assertThat(failure.detail())
                 .contains("spool is gone", fake.received.get(0).key());
-    }
-
-    @Test
-    void aRepeatTellsItsAge() throws IOException {
-        FakeCoordinator fake = answering(null, version(1));
-
-        table(fake).commit(ONE_FILE);
-
-        assertThat(fake.received.get(1).headers()).containsKey("ledgerline-age-ms");
     }
 
     @ParameterizedTest

@@ -20,12 +20,19 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Speaks just enough HTTP on loopback to misbehave in every way that a coordinator can. */
 final class FakeCoordinator implements AutoCloseable {
+    static final String DIGEST = "0123456789abcdef";
+
     record Received(String method, String target, Map<String, String> headers, String body, int connection) {
         String key() {
             return headers.get("idempotency-key");
+        }
+
+        String position() {
+            return headers.get("ledgerline-position");
         }
 
         String tableId() {
@@ -40,8 +47,12 @@ final class FakeCoordinator implements AutoCloseable {
 
     final List<Received> received = new CopyOnWriteArrayList<>();
 
+    /** Counts the requests for a position, which no script sees. The nth is told slot n. */
+    final AtomicInteger renewals = new AtomicInteger();
+
     final CountDownLatch brokenUploads = new CountDownLatch(1);
     final CountDownLatch pinged = new CountDownLatch(1);
+    volatile String keyRetention = "PT24H";
     volatile boolean frozen;
     volatile boolean hangsUp;
     volatile String health = ok("{}");
@@ -64,6 +75,10 @@ final class FakeCoordinator implements AutoCloseable {
 
     static String ok(String body) {
         return reply(200, "Ledgerline-Table-Id: first\r\n", body);
+    }
+
+    static String at(String position, String reply) {
+        return reply.replaceFirst("\r\n", "\r\nLedgerline-Position: " + position + "\r\n");
     }
 
     static String plan(long version, String lines) {
@@ -130,6 +145,13 @@ final class FakeCoordinator implements AutoCloseable {
         if (start.get(1).equals("/health")) {
             pinged.countDown();
             return frozen ? never() : health;
+        }
+        if (headers.containsKey("cache-control")) {
+            return frozen
+                    ? never()
+                    : at(
+                            "a-" + renewals.incrementAndGet() + "-" + DIGEST,
+                            ok("{\"keyRetention\":\"" + keyRetention + "\"}"));
         }
         if (refusalBeforeBody != null) {
             return cutOff(refusalBeforeBody, 0);

@@ -17,9 +17,6 @@ final class Attempt {
     private final boolean reused;
     private final long startedNanos;
 
-    /** Goes first. Dated by a clock that is fast, a write that is held up would look younger than it is. */
-    private final @Nullable Attempt timeQuestion;
-
     private final AtomicBoolean finished = new AtomicBoolean();
     private volatile @Nullable String abortReason;
     private volatile boolean mayHaveArrived;
@@ -34,22 +31,16 @@ final class Attempt {
         // An idle connection may have been closed from the other end, which looks just like a lost reply.
         this.connection = endpoint.connection();
         this.reused = connection.isConnected();
-        this.timeQuestion =
-                request.isKeyed() && !endpoint.isClockSettled() ? new Attempt(endpoint, Request.HEALTH, null) : null;
     }
 
     Response run() throws IOException {
         endpoint.inFlight().add(this);
         try {
-            if (timeQuestion != null) {
-                timeQuestion.run().close();
-            }
             if (!reused) {
                 endpoint.connect(connection);
             }
             Response reply = new Response(this, connection.exchange(message()));
             endpoint.heard(Sequencing.parse(reply.header(Sequencing.HEADER)));
-            endpoint.heardTime(reply);
             waiting = false;
             return reply;
         } catch (IOException e) {
@@ -63,7 +54,7 @@ final class Attempt {
     }
 
     private ClassicHttpRequest message() {
-        ClassicHttpRequest message = endpoint.head(request, race == null ? startedNanos : race.first().startedNanos);
+        ClassicHttpRequest message = endpoint.head(request);
         Request.Body body = request.body();
         if (body == null) {
             mayHaveArrived = true;
@@ -100,9 +91,6 @@ final class Attempt {
 
     void abort(String reason) {
         abortReason = reason;
-        if (timeQuestion != null) {
-            timeQuestion.abort(reason);
-        }
         finish(false);
     }
 

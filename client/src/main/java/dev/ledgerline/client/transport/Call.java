@@ -2,14 +2,13 @@ package dev.ledgerline.client.transport;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.TimeHeaders;
+import dev.ledgerline.api.PositionException;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 
 /** The attempts at one request: where each goes, how long to wait in between, and when to give up. */
@@ -29,7 +28,7 @@ final class Call<T> {
     private final Request request;
     private final Transport.Reader<T> reader;
     private final Set<Endpoint> tried = new HashSet<>();
-    private final long startNanos = System.nanoTime();
+    private final Set<Endpoint> lackingPosition = new HashSet<>();
     private String lastFailure = "";
     private long firstFailureNanos;
     private long retryAfterMillis;
@@ -64,7 +63,7 @@ final class Call<T> {
                 throw LedgerlineException.busy(
                         transport.isClosed() ? "The client is closed." : "The caller was interrupted.");
             }
-            Race race = transport.race(endpoints.next(tried), isInDoubt() ? aged() : request);
+            Race race = transport.race(endpoints.next(tried), request);
             try {
                 return read(race, race.run());
             } catch (Refusal refusal) {
@@ -79,12 +78,6 @@ final class Call<T> {
         }
     }
 
-    /** Lets the coordinator refuse a repeat that is older than keys are kept, as after a long pause of this process. */
-    private Request aged() {
-        return request.with(
-                TimeHeaders.AGE, Long.toString(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
-    }
-
     private T read(Race race, Response reply) throws IOException {
         replyLost |= race.wasHedged();
         try {
@@ -96,6 +89,7 @@ final class Call<T> {
             replyLost |= request.isWrite();
             transport.noteContact();
             transport.noteReply(reply);
+            request.noteSuccess(reply);
             return reader.read(reply);
         } catch (Throwable e) {
             reply.close();
@@ -136,15 +130,31 @@ final class Call<T> {
             // For as long as those who were refused with this one may take to come back.
             case BUSY ->
                 race.first().endpoint().refusedAsBusy(Duration.ofMillis(retryAfterMillis + LONGEST_PAUSE_MILLIS));
-            case OUTCOME_UNKNOWN -> replyLost = true;
-            // This coordinator wrote nothing, but it may not have got far enough to recognise a repeat.
-            case BAD_REQUEST, TOO_LARGE, SPILL_CAP_EXCEEDED, UNAUTHORIZED, FORBIDDEN, CORRUPT ->
-                throw isInDoubt() ? new LedgerlineException(refusal.code(), refusal.detail(), refusal) : refusal;
+            case OUTCOME_UNKNOWN -> {
+                if (refusal.position() == PositionException.Reason.STALE) {
+                    // Every repeat would be told the same.
+                    throw unlessInDoubt(refusal);
+                }
+                replyLost = true;
+            }
+            case CORRUPT -> {
+                // One URL may lead to a copy of the store.
+                lackingPosition.add(race.first().endpoint());
+                if (refusal.position() == null || endpoints.alternativeTo(lackingPosition) == null) {
+                    throw unlessInDoubt(refusal);
+                }
+            }
+            case BAD_REQUEST, TOO_LARGE, SPILL_CAP_EXCEEDED, UNAUTHORIZED, FORBIDDEN -> throw unlessInDoubt(refusal);
             default -> throw refusal;
         }
         tried.add(race.first().endpoint());
         lastFailure = refusal.detail();
         transport.noteSetback(refusal);
+    }
+
+    /** This coordinator wrote nothing, but it may not have got far enough to recognise a repeat. */
+    private LedgerlineException unlessInDoubt(Refusal refusal) {
+        return isInDoubt() ? new LedgerlineException(refusal.code(), refusal.detail(), refusal) : refusal;
     }
 
     private boolean isInDoubt() {

@@ -1,16 +1,13 @@
 package dev.ledgerline.client.transport;
 
 import dev.ledgerline.api.Sequencing;
-import dev.ledgerline.api.TimeHeaders;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Deque;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
@@ -35,11 +32,6 @@ final class Endpoint {
     private volatile Standing standing = Standing.TRUSTED;
     private volatile boolean closed;
 
-    /** The coordinator's time when {@link #clock} showed 0. If it states none, it is taken to be this machine's. */
-    private volatile long epochMillis;
-
-    private volatile boolean isClockSettled;
-
     Endpoint(URI address, TransportSettings settings, LongSupplier clock) {
         this.address = address;
         this.settings = settings;
@@ -47,7 +39,6 @@ final class Endpoint {
         lastHeardNanos = clock.getAsLong();
         lastUsedNanos = lastHeardNanos - LATELY_NANOS;
         busyUntilNanos = lastHeardNanos;
-        setTime(System.currentTimeMillis());
     }
 
     String url() {
@@ -64,8 +55,7 @@ final class Endpoint {
         connection.connect(address, settings.tls());
     }
 
-    /** Dates a keyed request by {@code sentNanos}, when it was begun, or the one that it is a hedge of. */
-    ClassicHttpRequest head(Request request, long sentNanos) {
+    ClassicHttpRequest head(Request request) {
         BasicClassicHttpRequest head = new BasicClassicHttpRequest(request.method(), (String) null);
         head.setPath(address.getRawPath() + request.target());
         head.addHeader("Host", address.getRawAuthority());
@@ -73,10 +63,6 @@ final class Endpoint {
             head.addHeader("Authorization", "Bearer " + settings.token());
         }
         request.headers().forEach(head::addHeader);
-        if (request.isKeyed()) {
-            // If this is far off, the write is refused, and the refusal tells the time for its repeat.
-            head.addHeader(TimeHeaders.SENT, Math.max(0, epochMillis + TimeUnit.NANOSECONDS.toMillis(sentNanos)));
-        }
         if (request.bodyBytes() < 0) {
             head.addHeader("Transfer-Encoding", "chunked");
         } else if (!request.method().equals("GET")) {
@@ -126,23 +112,6 @@ final class Endpoint {
     void heard(Sequencing load) {
         sequencing = load;
         lastHeardNanos = clock.getAsLong();
-    }
-
-    /** A success without a time is from a coordinator that will never state one. A failure may be a proxy's. */
-    void heardTime(Response reply) {
-        OptionalLong millis = TimeHeaders.parse(reply.header(TimeHeaders.TIME));
-        millis.ifPresent(this::setTime);
-        if (millis.isPresent() || reply.status() / 100 == 2) {
-            isClockSettled = true;
-        }
-    }
-
-    boolean isClockSettled() {
-        return isClockSettled;
-    }
-
-    private void setTime(long millis) {
-        epochMillis = millis - TimeUnit.NANOSECONDS.toMillis(clock.getAsLong());
     }
 
     void refusedAsBusy(Duration believedFor) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.PositionException;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,22 @@ public final class Refusal extends LedgerlineException {
     private static final int LARGEST_PROBLEM_BYTES = 1 << 20;
 
     private final boolean followsLostReply;
+    private final PositionException.@Nullable Reason position;
 
-    private Refusal(ErrorCode code, String detail, @Nullable Long currentVersion, boolean followsLostReply) {
+    private Refusal(
+            ErrorCode code,
+            String detail,
+            @Nullable Long currentVersion,
+            PositionException.@Nullable Reason position,
+            boolean followsLostReply) {
         super(code, detail, null, currentVersion);
+        this.position = position;
         this.followsLostReply = followsLostReply;
+    }
+
+    /** What was wrong with the request's position, or null if that was not the reason. */
+    public PositionException.@Nullable Reason position() {
+        return position;
     }
 
     /** Whether an earlier copy of the same write may have taken effect, and so be the reason for this refusal. */
@@ -44,6 +57,11 @@ public final class Refusal extends LedgerlineException {
                 codeOf(name),
                 problem.path("detail").asText(name),
                 current.isNumber() ? current.asLong() : null,
+                Arrays.stream(PositionException.Reason.values())
+                        .filter(reason -> reason.wireName()
+                                .equals(problem.path("position").asText()))
+                        .findFirst()
+                        .orElse(null),
                 followsLostReply);
     }
 

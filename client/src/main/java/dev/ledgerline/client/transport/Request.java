@@ -10,6 +10,7 @@ import java.net.URLEncoder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request, which may be sent any number of times. Built by one thread, and not changed once sent. */
@@ -32,6 +33,7 @@ public final class Request {
     private @Nullable Body body;
     private long bodyBytes;
     private boolean hedged = true;
+    private Consumer<Response> onSuccess = reply -> {};
 
     private Request(String method, String path, boolean write) {
         this.method = method;
@@ -76,6 +78,7 @@ public final class Request {
         copy.body = body;
         copy.bodyBytes = bodyBytes;
         copy.hedged = hedged;
+        copy.onSuccess = onSuccess;
         return copy.header(name, value);
     }
 
@@ -113,6 +116,12 @@ public final class Request {
         return this;
     }
 
+    /** Shows {@code listener} the head of each successful reply, before its body is read. */
+    public Request onSuccess(Consumer<Response> listener) {
+        onSuccess = listener;
+        return this;
+    }
+
     /** Marks work that may rightly take long, so that only a coordinator that stops answering is given up on. */
     public Request lengthy() {
         hedged = false;
@@ -145,8 +154,8 @@ public final class Request {
         return write;
     }
 
-    boolean isKeyed() {
-        return headers.containsKey(Transport.IDEMPOTENCY_KEY);
+    void noteSuccess(Response reply) {
+        onSuccess.accept(reply);
     }
 
     boolean isHedged() {

@@ -2,6 +2,7 @@ package dev.ledgerline.core.cluster;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.store.StoreException;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A sequencer's answer to a request that another coordinator passed on. */
 record Reply(
         Request.@Nullable Answer value,
+        @Nullable Position position,
         boolean notSequencer,
         boolean disowned,
         boolean storeFailed,
@@ -20,21 +22,22 @@ record Reply(
         String detail,
         @Nullable Long currentVersion) {
     /** From a process that does not lead the term that it was asked in, on the asker's store. */
-    static final Reply DISOWNED = new Reply(null, true, true, false, ErrorCode.BUSY, "", null);
+    static final Reply DISOWNED = new Reply(null, null, true, true, false, ErrorCode.BUSY, "", null);
 
     /** Whatever refuses the work becomes part of the reply. */
     static Pending<Reply> of(Supplier<Pending<Reply>> work) {
         return Pending.begin(work).recovering(LedgerlineException.class, Reply::refusing);
     }
 
-    static Reply answering(Request.Answer answer) {
-        return new Reply(answer, false, false, false, null, "", null);
+    static Reply answering(Request.Answer answer, Position position) {
+        return new Reply(answer, position, false, false, false, null, "", null);
     }
 
     private static Reply refusing(LedgerlineException e) {
         Long currentVersion =
                 e.currentVersion().isPresent() ? e.currentVersion().getAsLong() : null;
         return new Reply(
+                null,
                 null,
                 e instanceof NotSequencerException,
                 false,

@@ -2,6 +2,7 @@ package dev.ledgerline.core.cluster;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.runtime.Pending;
@@ -9,8 +10,10 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.NotSequencerException;
+import dev.ledgerline.core.sequence.Positions;
 import dev.ledgerline.core.sequence.StoreProof;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
@@ -31,6 +34,7 @@ public final class Router {
 
     private final TableLog table;
     private final Head head;
+    private final Positions positions;
     private final Platform platform;
     private final Peers peers;
     private final StoreProof proof;
@@ -44,21 +48,20 @@ public final class Router {
      * A request for the sequencer of one term, which the next fence makes void.
      *
      * @param request null only asks whether the receiver is that sequencer
+     * @param stated the position of the request's client
      * @param complainer the address of a sender that does not hear the receiver
      */
     private record Forwarded(
             long term,
-            Long proof,
+            long proof,
             @Nullable Request request,
-            @Nullable String complainer) {
-        private Forwarded {
-            Objects.requireNonNull(proof, "it is from a release that does not prove its store");
-        }
-    }
+            @Nullable Position stated,
+            @Nullable String complainer) {}
 
     public Router(TableLog table, Peers peers, StoreProof proof, CurrentLeader currentLeader, Recovery recovery) {
         this.table = table;
         this.head = table.head();
+        this.positions = table.positions();
         this.platform = table.storage().platform();
         this.peers = peers;
         this.proof = proof;
@@ -70,7 +73,7 @@ public final class Router {
                 peers,
                 health,
                 muteness,
-                silent -> peers.tell(silent.address(), table.name(), seal(silent, null, peers.self())));
+                silent -> peers.tell(silent.address(), table.name(), seal(silent, null, null, peers.self())));
     }
 
     public long send(Request request) {
@@ -83,11 +86,12 @@ public final class Router {
 
     /** Like {@link #ask}, but leaves the wait to the caller. */
     public Pending<Request.Answer> begin(Request request) {
-        return begin(request, unansweredNanos -> {});
+        return begin(request, AgeCheck.NONE, null);
     }
 
-    public Pending<Request.Answer> begin(Request request, AgeCheck check) {
-        Delivery delivery = new Delivery(request, check);
+    /** For a client's request, whose {@code pin} states a position and is told the one that was reached. */
+    public Pending<Request.Answer> begin(Request request, AgeCheck check, @Nullable TablePin pin) {
+        Delivery delivery = new Delivery(request, check, pin);
         return delivery.attempt(head.peek()).recovering(LedgerlineException.class, e -> {
             // "Nothing was written" would be true only of the last attempt. A conflict alone is sure to have
             // come
@@ -103,23 +107,24 @@ public final class Router {
         try {
             return sequencer == null || !succession.canCall(sequencer.address()) || health.isOf(sequencer)
                     ? null
-                    : call(sequencer, request).finish().value();
+                    : call(sequencer, request, null).finish().value();
         } catch (PeerUnreachableException | LedgerlineException e) {
             return null;
         }
     }
 
-    private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request) {
-        byte[] sealed = seal(sequencer, request, null);
+    private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request, @Nullable Position stated) {
+        byte[] sealed = seal(sequencer, request, stated, null);
         Pending<Reply> reply = Pending.begin(() -> peers.call(sequencer.address(), table.name(), sealed))
                 .map(message -> replyOf(sequencer.address(), message));
         // A refusal may lead to a takeover, which needs a thread.
         return reply.smoothOnlyIf(arrived -> arrived.error() == null);
     }
 
-    private byte[] seal(Entry.Fence sequencer, @Nullable Request request, @Nullable String complainer) {
+    private byte[] seal(
+            Entry.Fence sequencer, @Nullable Request request, @Nullable Position stated, @Nullable String complainer) {
         return Envelope.MESSAGE.seal(
-                new Forwarded(sequencer.term(), proof.present(sequencer.term()), request, complainer));
+                new Forwarded(sequencer.term(), proof.present(sequencer.term()), request, stated, complainer));
     }
 
     private static Reply replyOf(String address, byte[] message) {
@@ -160,15 +165,18 @@ public final class Router {
             muteness.consider(own, forwarded.complainer());
         }
         Request request = forwarded.request();
-        return request == null
-                ? Pending.done(Reply.answering(Request.Answer.of(Request.NOTHING)))
-                : carryOut(request, leader).map(Reply::answering);
+        if (!positions.isInLog(forwarded.stated())) {
+            // The sender looks for itself, and tells its client.
+            throw new NotSequencerException();
+        }
+        return (request == null ? Pending.done(Request.Answer.of(Request.NOTHING)) : carryOut(request, leader))
+                .map(answer -> Reply.answering(answer, positions.of(head.peek())));
     }
 
     /** Takes the table over if what answers at the sequencer's address is not the sequencer. */
     void deposeIfImpostor(Entry.Fence sequencer) {
         try {
-            if (call(sequencer, null).finish().disowned()) {
+            if (call(sequencer, null, null).finish().disowned()) {
                 succession.replace(sequencer);
             }
         } catch (PeerRefusalException | PeerUnreachableException e) {
@@ -215,12 +223,16 @@ public final class Router {
     private final class Delivery {
         private final Request request;
         private final AgeCheck check;
+        private final @Nullable TablePin pin;
+        private final @Nullable Position stated;
         private final long deadline = platform.nanoTime() + PATIENCE.toNanos();
         private @Nullable Long unansweredNanos;
         private int repeats;
 
-        Delivery(Request request, AgeCheck check) {
+        Delivery(Request request, AgeCheck check, @Nullable TablePin pin) {
             this.check = check;
+            this.pin = pin;
+            this.stated = pin == null ? null : pin.stated();
             this.request = request;
         }
 
@@ -244,22 +256,36 @@ public final class Router {
         }
 
         private Pending<Request.Answer> deliver(TableState state) {
+            state.features().requireWritable();
             check.run(unansweredNanos);
             Entry.Fence sequencer = state.sequencer();
-            if (!head.leads(state)) {
-                // One of an older format could not read the request, and the fence shuts it out for good.
-                if (sequencer != null
-                        && succession.canCall(sequencer.address())
-                        && sequencer.format() >= Envelope.FORMAT_VERSION) {
-                    return forward(sequencer, checkedAt(state.slot()));
-                }
+            boolean leads = head.leads(state);
+            // One of an older format could not read the request, and the fence shuts it out for good.
+            if (!leads
+                    && sequencer != null
+                    && succession.canCall(sequencer.address())
+                    && sequencer.format() >= Envelope.FORMAT_VERSION) {
+                // A follower may lag behind its client, so at first it leaves the position to the sequencer.
+                positions.require(repeats == 0 ? null : stated);
+                return forward(sequencer, checkedAt(state.slot()));
+            }
+            // Before any fence, which would take the place of a lost slot.
+            positions.require(stated);
+            if (!leads) {
                 takeOver(state);
             }
             // The check must be as of a slot of the leader's term.
             Leader leader = currentLeader.current();
             long slot = head.peek().slot();
             check.run(unansweredNanos);
-            return carryOut(checkedAt(slot), leader);
+            return carryOut(checkedAt(slot), leader).map(answer -> reaching(positions.of(head.peek()), answer));
+        }
+
+        private Request.Answer reaching(@Nullable Position position, Request.Answer answer) {
+            if (pin != null && position != null) {
+                pin.noteReached(position);
+            }
+            return answer;
         }
 
         private Request checkedAt(long slot) {
@@ -279,7 +305,7 @@ public final class Router {
                         : LedgerlineException.busy(
                                 "The table's sequencer does not answer this coordinator. Nothing was written. Try another.");
             }
-            Pending<Reply> reply = call(sequencer, checked);
+            Pending<Reply> reply = call(sequencer, checked, stated);
             return new Pending<>(reply.smooth(), () -> answerFrom(reply, sequencer, startNanos));
         }
 
@@ -292,7 +318,7 @@ public final class Router {
                     throw new NotSequencerException();
                 } else if (!reply.isStoreTrouble()) {
                     health.heard(sequencer);
-                    return reply.valueOrThrow();
+                    return reaching(reply.position(), reply.valueOrThrow());
                 }
                 problem = reply.detail();
             } catch (PeerRefusalException e) {

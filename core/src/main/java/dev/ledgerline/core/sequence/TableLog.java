@@ -2,6 +2,7 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.disk.Resources;
@@ -15,6 +16,7 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,18 +94,32 @@ public record TableLog(
 
     /** Runs {@code work} on the newest state, which it may meet {@linkplain Head#ahead before that is proven}. */
     public <T> T ahead(Function<TableState, T> work) {
-        record Result<T>(String tableId, T value) {}
+        record Result<T>(TableState state, @Nullable Supplier<T> value) {}
+        Position stated = pin == null ? null : pin.stated();
         Result<T> result = head.ahead(state -> {
             String id = served(state).requireTable(name).id();
             if (pin != null) {
                 pin.check(id);
             }
-            return new Result<>(id, work.apply(state));
+            if (!positions().isIn(state, stated)) {
+                return new Result<>(state, null);
+            }
+            T value = work.apply(state);
+            return new Result<>(state, () -> value);
         });
-        if (pin != null) {
-            pin.require(result.tableId());
+        if (result.value() == null) {
+            positions().require(stated);
+            return ahead(work);
         }
-        return result.value();
+        if (pin != null) {
+            pin.require(result.state().id());
+            pin.noteReached(positions().of(result.state()));
+        }
+        return result.value().get();
+    }
+
+    public Positions positions() {
+        return new Positions(name, binding().placement().incarnation(), head);
     }
 
     /** {@code newest}, unless the log has been sealed or is gone. For whoever is about to answer from it. */

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Position;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,9 @@ public final class TablePin {
     private final String name;
     private final boolean isGiven;
     private final AtomicReference<@Nullable String> id;
+    private final AtomicReference<@Nullable Position> reached = new AtomicReference<>();
     private volatile @Nullable Long sentNanos;
+    private volatile @Nullable Position stated;
 
     public TablePin(String name, @Nullable String id) {
         this.name = name;
@@ -30,13 +33,31 @@ public final class TablePin {
         return isGiven;
     }
 
-    /** When the first copy of the request was sent, by this process's monotonic clock. Null if it has no key. */
+    /** When the first copy of the request was sent, by this process's monotonic clock. Null if it has no key, or only its position dates it. */
     public @Nullable Long sentNanos() {
         return sentNanos;
     }
 
     public void setSentNanos(long nanos) {
         sentNanos = nanos;
+    }
+
+    /** The newest position that the request's client had seen when it sent the first copy, if it tells. */
+    public @Nullable Position stated() {
+        return stated;
+    }
+
+    public void setStated(@Nullable Position seen) {
+        stated = seen;
+    }
+
+    /** The newest position that the request's answer rests on, if any. */
+    public @Nullable Position reached() {
+        return reached.get();
+    }
+
+    public void noteReached(Position position) {
+        reached.updateAndGet(known -> Position.newer(known, position));
     }
 
     public boolean allows(String tableId) {

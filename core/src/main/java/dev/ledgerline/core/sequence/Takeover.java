@@ -141,6 +141,7 @@ public final class Takeover {
     private void succeed(Entry.@Nullable Fence predecessor, String address) {
         TableState state = head.survey();
         log.binding().yieldTo(state.successor());
+        state.features().requireWritable();
         if (!Objects.equals(state.sequencer(), predecessor)) {
             head.probe();
             return;
@@ -161,7 +162,8 @@ public final class Takeover {
             leadership.end(predecessor.term());
         }
         TableState fenced = fence(state, fence);
-        if (fenced != null) {
+        // The last sequencer may have required a feature while the fences were on their way.
+        if (fenced != null && fenced.features().isWritable()) {
             leadership.begin(new Sequencer(storage, log, head, leadership, fence, fenced));
             LOG.info(
                     "Sequencing {} from version {}",

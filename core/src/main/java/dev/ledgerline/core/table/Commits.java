@@ -6,6 +6,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.action.ActionSchema;
+import dev.ledgerline.core.cluster.AgeCheck;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
@@ -147,7 +148,7 @@ final class Commits {
         IndexAhead.ahead(storage, planner, state, change.adds());
         boolean isSmall = change.addCount() + change.removeCount() <= URGENT_ACTIONS;
         try (Cores.Urgent unused = isSmall ? storage.resources().cores().urgent() : null) {
-            return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)), RequestAge.checkFor(table))
+            return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)), ageCheck(commit), pin)
                     .map(answer -> new CommitResult(answer.number(), answer.skipped()))
                     .recovering(LedgerlineException.class, e -> unlessRepeated(commit, e));
         }
@@ -194,8 +195,12 @@ final class Commits {
     }
 
     private long versionOf(CommitRequest request) {
-        return router.begin(new Request.Commit(request), RequestAge.checkFor(table))
+        return router.begin(new Request.Commit(request), ageCheck(request), pin)
                 .finish()
                 .number();
+    }
+
+    private AgeCheck ageCheck(CommitRequest request) {
+        return RequestAge.checkFor(table, request.options().idempotencyKey());
     }
 }

@@ -5,6 +5,7 @@ import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.cluster.AgeCheck;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
@@ -77,7 +78,7 @@ public final class Merges {
         int tasks = plan.tasks().size();
         Entry.MergeOpened entry = new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, null);
         RunId opened = Objects.requireNonNull(
-                router.begin(new Request.OpenMerge(state.id(), entry), RequestAge.checkFor(table))
+                router.begin(new Request.OpenMerge(state.id(), entry), RequestAge.checkFor(table, key), table.pin())
                         .finish()
                         .job());
         return opened.equals(id)
@@ -197,12 +198,17 @@ public final class Merges {
     /** Commits all results as one version. A repeat gives the same version. */
     public long commit(String id) {
         table.current();
-        return router.send(new Request.CommitMerge(parse(id)));
+        return router.begin(new Request.CommitMerge(parse(id)), AgeCheck.NONE, table.pin())
+                .finish()
+                .number();
     }
 
     public void abandon(String id) {
         RunId merge = parse(id);
-        router.begin(new Request.AbandonMerge(requireKnown(merge).id(), merge), RequestAge.checkFor(table))
+        router.begin(
+                        new Request.AbandonMerge(requireKnown(merge).id(), merge),
+                        RequestAge.checkFor(table, null),
+                        table.pin())
                 .finish();
     }
 

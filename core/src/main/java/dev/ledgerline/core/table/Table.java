@@ -6,6 +6,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.VerifyReport;
@@ -70,6 +71,17 @@ public final class Table {
     public Table forRequestOfAge(Duration age) {
         pin.setSentNanos(finder.platform().nanoTime() - age.toNanos());
         return this;
+    }
+
+    /** Makes this the handle of one request, whose client had seen that position when it sent the first copy. */
+    public Table forRequestAfter(@Nullable Position seen) {
+        pin.setStated(seen);
+        return this;
+    }
+
+    /** The newest position that an answer of this handle rests on, if any. */
+    public @Nullable Position position() {
+        return pin.reached();
     }
 
     public String name() {

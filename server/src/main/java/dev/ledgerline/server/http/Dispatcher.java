@@ -106,6 +106,7 @@ final class Dispatcher extends Handler.Abstract {
         }
         String allowed = String.join(", ", methods);
         exchange.setHeader("Allow", allowed);
-        return new Problem(405, ErrorCode.BAD_REQUEST, path + " takes " + allowed + ", not " + method + ".", null);
+        return new Problem(
+                405, ErrorCode.BAD_REQUEST, path + " takes " + allowed + ", not " + method + ".", null, null);
     }
 }

@@ -20,7 +20,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpCookie;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpVersion;
@@ -181,8 +180,8 @@ public final class Exchange implements Caller {
         steps.moveTo(lane, step);
     }
 
-    /** Its value holds on to a table, which a request that waits must not. */
-    void forgetLaterHeader() {
+    /** They hold on to a table, which a request that waits must not. */
+    void forgetLaterHeaders() {
         beforeSuccess = () -> {};
     }
 
@@ -217,9 +216,9 @@ public final class Exchange implements Caller {
         Response.addCookie(response, cookie);
     }
 
-    /** Sets a header of a successful reply, to a value that is known only by then. */
-    public void setHeaderLater(String name, Supplier<String> value) {
-        beforeSuccess = () -> setHeader(name, value.get());
+    /** Has {@code set} give a successful reply the headers that are known only by then. */
+    public void setHeadersLater(Runnable set) {
+        beforeSuccess = set;
     }
 
     public void sendJson(int status, Object value) {
@@ -272,7 +271,7 @@ public final class Exchange implements Caller {
         if (!failed) {
             beforeSuccess.run();
         }
-        forgetLaterHeader();
+        forgetLaterHeaders();
     }
 
     /** Sends {@code content} as fast as the client takes it, then runs a step that must not block. */

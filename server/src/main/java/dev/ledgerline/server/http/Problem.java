@@ -4,12 +4,17 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.PositionException;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
-/** Why a request failed. */
+/** Why a request failed. A position is given if the one that it stated is the reason. */
 public record Problem(
-        int status, ErrorCode code, String detail, @Nullable Long currentVersion) {
+        int status,
+        ErrorCode code,
+        String detail,
+        @Nullable Long currentVersion,
+        @Nullable String position) {
     /** Details quote what the client sent, which may be long. */
     private static final int MAX_DETAIL_LENGTH = 2_000;
 
@@ -30,8 +35,13 @@ public record Problem(
         @Override
         public byte[] encode(Problem problem) {
             String title = HttpStatus.getMessage(problem.status);
-            return Json.toBytes(
-                    new Body(title, problem.status, problem.code.wireName(), problem.detail, problem.currentVersion));
+            return Json.toBytes(new Body(
+                    title,
+                    problem.status,
+                    problem.code.wireName(),
+                    problem.detail,
+                    problem.currentVersion,
+                    problem.position));
         }
     };
 
@@ -43,14 +53,17 @@ public record Problem(
     }
 
     static Problem of(ErrorCode code, String detail) {
-        return new Problem(code.status(), code, detail, null);
+        return new Problem(code.status(), code, detail, null, null);
     }
 
     static Problem of(Throwable failure) {
         if (failure instanceof LedgerlineException known) {
             Long version =
                     known.currentVersion().isPresent() ? known.currentVersion().getAsLong() : null;
-            return new Problem(known.code().status(), known.code(), known.detail(), version);
+            String position = known instanceof PositionException refusal
+                    ? refusal.reason().wireName()
+                    : null;
+            return new Problem(known.code().status(), known.code(), known.detail(), version, position);
         }
         return of(
                 ErrorCode.INTERNAL,
@@ -64,5 +77,6 @@ public record Problem(
             int status,
             String code,
             String detail,
-            @Nullable Long currentVersion) {}
+            @Nullable Long currentVersion,
+            @Nullable String position) {}
 }

@@ -131,14 +131,14 @@ public final class Steps {
         try {
             placed.run();
         } catch (IndexPending pending) {
-            exchange.forgetLaterHeader();
+            exchange.forgetLaterHeaders();
             leaveStreams();
             postpone(pending, () -> runIn(lane, step));
         } catch (NoRoomException crowded) {
             if (!onlyReads || (stream != null && System.nanoTime() - startNanos > LONGEST_CROWDING.toNanos())) {
                 throw crowded;
             }
-            exchange.forgetLaterHeader();
+            exchange.forgetLaterHeaders();
             leaveStreams();
             runAsStream(lane, step);
         } finally {
@@ -200,7 +200,7 @@ public final class Steps {
 
     /** Begins a long wait with no place. If the client goes first, the request is ended and {@code forget} runs. */
     public void park(Runnable forget) {
-        exchange.forgetLaterHeader();
+        exchange.forgetLaterHeaders();
         client.start(() -> {
             forget.run();
             exchange.refuse(

@@ -2,6 +2,7 @@ package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Allowance;
@@ -26,8 +27,23 @@ public record Tables(Ledger ledger, Resources resources) {
 
     Table open(Exchange exchange, @Nullable String id) {
         admit(ledger, exchange, exchange.table());
-        Table table = identified(exchange, ledger.table(exchange.table(), id));
-        return exchange.header("Idempotency-Key") == null ? table : table.forRequestOfAge(ageOf(exchange));
+        Table table = identified(exchange, ledger.table(exchange.table(), id)).forRequestAfter(positionOf(exchange));
+        boolean isDatedByTime = exchange.header(Position.HEADER) == null
+                || exchange.header(TimeHeaders.SENT) != null
+                || exchange.header(TimeHeaders.AGE) != null;
+        return exchange.header("Idempotency-Key") != null && isDatedByTime
+                ? table.forRequestOfAge(ageOf(exchange))
+                : table;
+    }
+
+    private static @Nullable Position positionOf(Exchange exchange) {
+        String text = exchange.header(Position.HEADER);
+        Position position = Position.parse(text);
+        if (text != null && position == null) {
+            throw LedgerlineException.badRequest(
+                    Position.HEADER + " must be copied whole from a reply about this table.");
+        }
+        return position;
     }
 
     /** Reads a closed table in, once there is memory for it, which the request's step then holds. */
@@ -39,7 +55,7 @@ public record Tables(Ledger ledger, Resources resources) {
     }
 
     /** The time since the first copy was sent, as far as the client tells and this process has seen. */
-    static Duration ageOf(Exchange exchange) {
+    private static Duration ageOf(Exchange exchange) {
         long nowMillis = System.currentTimeMillis();
         // A date in the future is as doubtful as one in the past.
         long statedMillis = Math.abs(nowMillis - millisIn(exchange, TimeHeaders.SENT, nowMillis));
@@ -58,7 +74,13 @@ public record Tables(Ledger ledger, Resources resources) {
 
     /** Lets clients tell a table that was dropped and created again from one whose versions went backwards. */
     static Table identified(Exchange exchange, Table table) {
-        exchange.setHeaderLater(ID, table::id);
+        exchange.setHeadersLater(() -> {
+            exchange.setHeader(ID, table.id());
+            Position reached = table.position();
+            if (reached != null) {
+                exchange.setHeader(Position.HEADER, reached.toString());
+            }
+        });
         return table;
     }
 
