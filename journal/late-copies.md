@@ -1,4 +1,4 @@
-# Testing late copies
+# Late copies
 
 A request can be held up for any time, and arrive after its merge or its table has ended. Release f3ecdf3 got that wrong
 for most kinds of write, while its simulation and its outside check both passed. Neither ever dropped a table, and
@@ -56,3 +56,35 @@ product changes what a seed does, so these numbers show only how soon a fault is
   conflicts with its own removals, and it deleted the files that it had committed. The writer could search the history
   for its files, but that may have expired too. So after a lost reply it deletes nothing, and vacuum decides by its note a day later.
 - The Java client reported `not_found` for an abandonment whose first reply was lost.
+
+## Positions
+
+Once a key is forgotten, a late copy is the same bytes as a new write. Clients dated their writes by the coordinator's clock, which took a
+request to `/health` before the first write to each coordinator, and still failed behind a proxy that answered that itself. And slots lost from
+the log's very end left no trace in the store, though a client had been told of them.
+
+A client now states the newest position that it had seen when it sent the first copy. Every copy lands in a later slot. The table knows the newest slot whose
+key it has forgotten, so one comparison says whether the search for the key can be believed.
+
+| What the table remembers of forgotten keys | A client that wrote last, and comes back after its key has gone |
+| --- | --- |
+| the slot that forgot them | is refused, and so is every write in flight at that moment |
+| their newest version | is refused, since a refusal or an opening can follow a commit at the same version |
+| **their newest slot** | passes. Costs one number in each receipt and each run of keys |
+
+That number lies in the layout, beside the keys. I first had it with the upkeep, but a repair replaces the layout alone, and a process could then lose keys without learning so.
+
+**A stale position.** The coordinator cannot know whether an earlier copy exists, so it answers `outcome_unknown` and says that the position is why. The client does know.
+If no copy can have arrived it renews its position and sends again, and otherwise it gives up. To make the second case rare, it renews a position
+before a write once an eighth of the key retention has passed. My first choice was a fixed minute, but a writer that commits less often than that would have paid a round trip for each commit.
+
+**Who checks.** A follower usually lags behind its client, and catching up would cost each commit a round trip. So it passes the position on, and the
+sequencer compares it in memory. The reply brings the sequencer's position back, since the follower's own may not reach the commit yet. A sequencer that
+lacks a position sends the write back, and the follower looks for itself. A coordinator checks before it takes over, because its fences would fill the lost slots.
+
+**An unknown position** may come from a copy of the store, so it fails only its own request, and starts the audit. The client tries its other coordinators.
+It then keeps the position and keeps failing. Forgetting it would let a caller's retry loop hide the loss.
+
+**Creates and drops** state none. Their keys are in the catalog, and a damaged table must be droppable.
+
+**What is left.** A caller that sends only a key, and a tail that nobody saw.
