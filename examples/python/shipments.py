@@ -23,10 +23,13 @@ import pyarrow.parquet as pq
 TABLE = os.environ.get("LEDGERLINE_COORDINATOR", "http://127.0.0.1:7420") + "/v1/tables/python_shipments"
 ATTEMPTS = 10
 
+# The table's id and position from the last reply. Sent back, they keep a request that is held up from landing twice.
+SEEN: dict[str, str] = {}
+
 
 def call(method: str, route: str, body: str = "", headers: dict[str, str] | None = None) -> bytes:
     """Sends a request, and again while the coordinator is busy or silent. Raises HTTPError with the reason."""
-    request = urllib.request.Request(TABLE + route, body.encode() or None, headers or {}, method=method)
+    request = urllib.request.Request(TABLE + route, body.encode() or None, {**SEEN, **(headers or {})}, method=method)
     if token := os.environ.get("LEDGERLINE_TOKEN"):
         request.add_header("Authorization", f"Bearer {token}")
     attempt = 0
@@ -34,6 +37,9 @@ def call(method: str, route: str, body: str = "", headers: dict[str, str] | None
         attempt += 1
         try:
             with urllib.request.urlopen(request, timeout=60) as reply:
+                for name in ("Ledgerline-Table-Id", "Ledgerline-Position"):
+                    if value := reply.headers[name]:
+                        SEEN[name] = value
                 return bytes(reply.read())
         except urllib.error.HTTPError as refusal:
             if refusal.code != 503 or attempt == ATTEMPTS:

@@ -6,6 +6,8 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.Position;
+import dev.ledgerline.api.PositionException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.snapshot.Storage;
@@ -140,7 +142,25 @@ final class Client {
     }
 
     <T> Optional<T> ask(Function<Table, T> work) {
-        return askLedger(ledger -> work.apply(ledger.table(TableFixture.NAME)));
+        return askAfter(truth.newestPosition, work);
+    }
+
+    /** The store loses nothing here, so every position is known everywhere. */
+    private <T> Optional<T> askAfter(Position seen, Function<Table, T> work) {
+        return askLedger(ledger -> {
+            Table table = ledger.table(TableFixture.NAME).forRequestAfter(seen);
+            try {
+                T answer = work.apply(table);
+                if (table.position() != null) {
+                    truth.newestPosition = Position.newer(truth.newestPosition, table.position());
+                }
+                return answer;
+            } catch (PositionException e) {
+                assertThat(e.reason()).as(e.detail()).isEqualTo(PositionException.Reason.STALE);
+                truth.count("stale position");
+                throw e;
+            }
+        });
     }
 
     <T> Optional<T> askLedger(Function<Ledger, T> work) {
@@ -156,6 +176,7 @@ final class Client {
     /** A write with a key is repeated until it is acknowledged, and sometimes beyond. One without is sent once. */
     private void send(Write write, BiFunction<Table, CommitOptions, Long> work) {
         boolean keyed = world.chance(80);
+        write.position = keyed && write.name.hashCode() % 2 == 0 ? truth.newestPosition : null;
         if (keyed && world.chance(10)) {
             later(() -> attempt(write, write.name, work));
         }
@@ -172,7 +193,7 @@ final class Client {
         write.keyed = key != null;
         Write.Attempt attempt = write.newAttempt(truth.revealedVersion());
         CommitOptions options = write.options.withIdempotencyKey(key).withAuthor(attempt.author);
-        return ask(table -> world.referee.write(attempt, () -> work.apply(table, options)))
+        return askAfter(write.position, table -> world.referee.write(attempt, () -> work.apply(table, options)))
                         .isPresent()
                 || attempt.refused;
     }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.simulation;
 
+import dev.ledgerline.api.Position;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.EntryCursor;
@@ -32,6 +33,9 @@ final class Truth {
     final Damage damage;
     /** Data files with a delete that may land at any time. */
     final Set<String> doomed = new HashSet<>();
+
+    /** The newest in any answer, so that every coordinator meets positions that the others have only just given. */
+    Position newestPosition;
 
     private final World world;
     private final DurableLog log;
@@ -132,8 +136,11 @@ final class Truth {
                                 - world.scenario.table().retention().toMillis();
     }
 
-    /** Whether by some machine's clock the write was first sent longer ago than keys are kept. */
+    /** Whether by some machine's clock the write was first sent longer ago than keys are kept, and no position dates it. */
     boolean mayBeForgotten(Write write) {
+        if (write.position != null) {
+            return false;
+        }
         long ageMillis = world.latestMillis()
                 - write.sentMillis
                 + world.scenario.maxSkew().toMillis();

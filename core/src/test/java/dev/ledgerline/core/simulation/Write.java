@@ -2,6 +2,7 @@ package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.MergeInfo;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,6 +30,9 @@ final class Write {
     boolean skipped;
     boolean keyed;
     boolean conflicted;
+    /** What every copy states, if it has one. It then lands once however late a copy is. */
+    Position position;
+
     Long restored;
     Merge merge;
 
