@@ -26,6 +26,7 @@ public record Positions(String table, String incarnation, Head head) {
     /** Fails the request unless the log has the position. The table stops only if the store shows a loss too. */
     public void require(@Nullable Position seen) {
         if (!isInLog(seen)) {
+            head.audit();
             throw new PositionException(
                     PositionException.Reason.UNKNOWN,
                     ("This client has seen the position %s of the table %s, and the table's log does not have it. Either"
