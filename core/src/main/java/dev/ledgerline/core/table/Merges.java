@@ -181,6 +181,7 @@ public final class Merges {
                         return Optional.<Change>empty();
                     }
                     requireTask(head, id, task);
+                    head.features().requireWritable();
                     return Optional.of(checked.apply(head));
                 }))
                 .orElse(null);

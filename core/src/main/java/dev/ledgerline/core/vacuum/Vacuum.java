@@ -68,6 +68,7 @@ public final class Vacuum {
 
     /** Tells {@code deleted} of each path once its file is gone, or in a dry run, of each that would go. */
     public VacuumReport run(boolean dryRun, Consumer<String> deleted) {
+        table.current().features().requireWritable();
         return new Pass(dryRun, deleted).run();
     }
 

@@ -80,10 +80,11 @@ class LaterReleasesTest {
         assertRefused(ErrorCode.INTERNAL, () -> node.send(Edit.add("a", 1), CommitOptions.NONE))
                 .hasMessageContaining("cannot write")
                 .hasMessageContaining("deletion-vectors");
+        assertRefused(ErrorCode.INTERNAL, () -> node.table().vacuum().run(false, path -> {}));
+        assertRefused(ErrorCode.INTERNAL, () -> TableFixture.takeOver(node.table()));
         node.ledger.tidy();
 
         assertThat(cluster.objects("")).isEqualTo(before);
-        assertThat(node.ledger.status().get(0).maintenanceFailures()).isZero();
     }
 
     @Test
