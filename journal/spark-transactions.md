@@ -91,7 +91,7 @@ a1 is two transactions, and gets `conflict` if it states its `readVersion`. In b
 | Those that expected `conflict`, in `AbsenceTest`, `OneVersionTest`, `BatchUpsertsTest` and `UntracedRowsTest` | Hold. One `MERGE` needed `DISTINCT`, since it now runs before it is judged |
 | Those that ran on the checkpoint's version | Expect `conflict`, and that nothing is committed |
 | Those that matched an appended row from a checkpoint, and the twins of `TwinJobsTest` but the first | Expect `conflict`, and then the old result with `readVersion = none` |
-| The expected failures | Pass, in `StaleRowsTest`, `AbsenceTest` and `AppendedMatchesTest`. The copy in files states its version, and the upsert of the rows between two versions says `none` |
+| The expected failures | Pass, in `StaleRowsTest`, `RoundaboutAbsenceTest` and `AppendedMatchesTest`. The copy in files states its version, and the upsert of the rows between two versions says `none` |
 | An append after `explain()` and another's merge | Replaced: a read guards the next append only, and not against appends or deletes |
 | Two overwrites after a collect and the job's own insert | One reads again first, and one no longer collects |
 
@@ -100,4 +100,4 @@ a1 is two transactions, and gets `conflict` if it states its `readVersion`. In b
 - A file that shares its group with a matching one is rewritten too, so an unrelated append stops a statement about once in a million for each pair of a matching and an appended file.
 - Where Spark cannot narrow a rewrite, as with `NOT MATCHED BY SOURCE`, any append that its condition does not rule out stops it.
 - The check comes after the tasks, so a refused statement has done its work.
-- The guard on collected rows keeps most of its machinery, about 900 lines. The spellings took 550 with them.
+- The guard on collected rows keeps most of its machinery, about 950 lines. The spellings took 840 lines with them, and the rule and its settings brought 650.

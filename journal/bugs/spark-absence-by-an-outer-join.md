@@ -1,7 +1,7 @@
 # A Spark statement that finds what a checkpoint lacks can reach later appends
 
 Fixed by [the transaction rule](../spark-transactions.md), which refuses any statement that would rewrite such an append. Breaks B3. What follows is the guard that it replaced,
-whose expected failures now pass in `AbsenceTest`.
+whose expected failures now pass in `RoundaboutAbsenceTest`.
 
 **Found by** the author, by reading. Three independent tests of the connector added more forms.
 

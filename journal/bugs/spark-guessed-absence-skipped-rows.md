@@ -18,4 +18,4 @@ counts only if it is sure to reach an unmatched row, and then gets `conflict`.
 **Cost.** A test that Spark cannot fold is not guarded.
 
 **Since then.** `v <> (lookup)` still passed for a negated subquery, which was listed as faults/01. Under [the transaction rule](../spark-transactions.md) no rewrite runs on an
-older version. These statements get `conflict`, and do what they say with `readVersion = none`: `AppendedMatchesTest`.
+older version. These statements get `conflict`, and do what they say with `readVersion = none`: `MatchingConditionsTest`.
