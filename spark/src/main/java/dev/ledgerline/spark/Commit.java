@@ -128,14 +128,19 @@ record Commit(
         return folded(onExecutors(groups, group -> new TableStore(target).fold(group.change())));
     }
 
+    /** The results come as bytes, for the same reason as in {@link Handle#toMessage}. */
     private static <T> List<Change> onExecutors(List<T> inputs, Function<T, Handle> job) {
         if (inputs.isEmpty()) {
             return List.of();
         }
         JavaSparkContext spark =
                 JavaSparkContext.fromSparkContext(SparkSession.active().sparkContext());
-        return spark.parallelize(inputs, inputs.size()).map(job).collect().stream()
-                .map(Handle::change)
+        return spark
+                .parallelize(inputs, inputs.size())
+                .map(input -> job.call(input).change().toBytes())
+                .collect()
+                .stream()
+                .map(Change::fromBytes)
                 .toList();
     }
 

@@ -26,6 +26,8 @@ public final class StoreFileSystem extends FileSystem {
     private URI bucket = URI.create(SCHEME + ":///");
 
     static void register(Configuration hadoop) {
+        // Local tasks share the driver's object, whose class loader lacks a jar that came by ADD JAR.
+        hadoop.setClassLoader(StoreFileSystem.class.getClassLoader());
         hadoop.set("fs." + SCHEME + ".impl", StoreFileSystem.class.getName());
         hadoop.set("fs.file.impl", CheckedLocalFileSystem.class.getName());
         hadoop.setBoolean("fs.file.impl.disable.cache", true);

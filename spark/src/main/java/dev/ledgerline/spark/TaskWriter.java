@@ -156,12 +156,12 @@ final class TaskWriter implements DataWriter<InternalRow> {
     public WriterCommitMessage commit() throws IOException {
         finishFile();
         if (written.isEmpty()) {
-            return new Handle(Change.EMPTY);
+            return new Handle(Change.EMPTY).toMessage();
         }
         storeWaiting();
         Handle runs = store.record(change -> written.forEach(add ->
                 change.add(add.path(), add.size(), add.modificationTime(), add.partitionValues(), add.stats(), true)));
-        return new Handle(runs.change(), notes);
+        return new Handle(runs.change(), notes).toMessage();
     }
 
     @Override

@@ -1,11 +1,8 @@
 package dev.ledgerline.spark;
 
-import static dev.ledgerline.spark.Jobs.absentKey;
 import static dev.ledgerline.spark.Jobs.assertRefused;
 import static dev.ledgerline.spark.Jobs.overtaken;
-import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
-import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;

@@ -1,10 +1,17 @@
 package dev.ledgerline.spark;
 
 import static org.apache.spark.sql.functions.expr;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.ledgerline.core.sort.Change;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.apache.commons.lang3.SerializationUtils;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import scala.Option;
@@ -40,6 +47,27 @@ class LateJarTest extends OnSpark {
             session.sql("USE ledger");
             session.catalog().listTables();
         });
+    }
+
+    /** The driver then reads a task's result with a class loader that has other copies of them, or none. */
+    @Test
+    void aTasksResultHoldsNoneOfTheConnectorsClasses() {
+        byte[] sent = SerializationUtils.serialize(new Handle(Change.EMPTY, List.of("note")).toMessage());
+
+        assertThat(new String(sent, StandardCharsets.ISO_8859_1)).doesNotContain("ledgerline");
+        WriterCommitMessage received = SerializationUtils.deserialize(sent);
+        assertThat(Handle.notes(Handle.among(new WriterCommitMessage[] {received})))
+                .containsExactly("note");
+    }
+
+    @Test
+    void localTasksFindTheConnectorsFileSystems() {
+        Configuration hadoop = new Configuration(false);
+        hadoop.setClassLoader(ClassLoader.getPlatformClassLoader());
+
+        StoreFileSystem.register(hadoop);
+
+        assertThat(hadoop.getClass("fs.file.impl", null)).isEqualTo(CheckedLocalFileSystem.class);
     }
 
     private static void assertWorksWithoutTheExtension(String table, ThrowingConsumer<SparkSession> statement) {
