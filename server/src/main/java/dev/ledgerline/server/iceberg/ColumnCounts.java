@@ -1,6 +1,5 @@
 package dev.ledgerline.server.iceberg;
 
-import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
@@ -58,14 +57,13 @@ record ColumnCounts(long first, long last, NavigableMap<Long, Integer> changes) 
                 .limit(Math.max(0, newestFirst.size() - 1))
                 .anyMatch(commit -> commit.added() == 0 && commit.removed() == 0);
         long first = info.version() - versions + 1;
-        if (!mayHaveAltered) {
-            return unaltered(info, first);
-        }
-        long oldest = newestFirst.get(newestFirst.size() - 1).version();
-        NavigableMap<Long, Integer> counts = table.columnCounts(oldest, info.version());
-        counts.put(
-                oldest, table.describe(At.version(oldest)).definition().leaves().size());
-        return new ColumnCounts(first, info.version(), counts);
+        return mayHaveAltered
+                ? new ColumnCounts(
+                        first,
+                        info.version(),
+                        table.columnCounts(
+                                newestFirst.get(newestFirst.size() - 1).version(), info.version()))
+                : unaltered(info, first);
     }
 
     static ColumnCounts unaltered(TableInfo info, long first) {

@@ -63,6 +63,7 @@ final class FileCheck {
     private final Reader reader;
     private final ColumnLookup columns;
     private final Hazards hazards;
+    private final int leaves;
     private final int schemaHash;
     private final FileValues values;
     private final Store ownFolder;
@@ -74,7 +75,7 @@ final class FileCheck {
     private @Nullable Store importedFolder;
 
     /** Names the rows of a run that have passed. A new column may claim an id or a name that was harmless before. A copy of a table has the same id and runs, but its own files and later columns. */
-    private record Passed(String location, String tableId, int columns, int schemaHash, RunId run) {}
+    private record Passed(String location, String tableId, int leaves, int schemaHash, RunId run) {}
 
     private record Planned(
             Store folder, String path, long size, Run run, int row, boolean counted, CheckedRows passed) {}
@@ -86,6 +87,7 @@ final class FileCheck {
         this.table = table;
         columns = new ColumnLookup(table.definition());
         hazards = new Hazards(table.definition());
+        leaves = table.definition().leaves().size();
         schemaHash = table.schema().hashCode();
         List<DataType> partitionTypes =
                 table.definition().partitionColumns().stream().map(Field::type).toList();
@@ -365,6 +367,6 @@ final class FileCheck {
     }
 
     private Passed keyOf(RunId run) {
-        return new Passed(table.location(), table.id(), table.schema().size(), schemaHash, run);
+        return new Passed(table.location(), table.id(), leaves, schemaHash, run);
     }
 }
