@@ -36,6 +36,8 @@ The first 43 comparisons agreed. Reading the client's source suggested more, and
 
 ## Field ids
 
+Ledgerline's files have since been [given ids](field-ids.md). What follows still holds for files without them.
+
 Iceberg reads by name only when a file has no ids at all. `append` at first wrote Delta's column mapping ids, as Delta's
 protocol asks of its own writers. A later reading of the code predicted two wrong answers, and tests showed both:
 

@@ -3,6 +3,9 @@ package dev.ledgerline.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.client.LedgerlineClient;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -10,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +35,36 @@ class DamagedFilesTest extends OnSpark {
         assertThat(number("SELECT sum(amount) FROM ledger." + table)).isEqualTo(AMOUNT);
         Path file = Path.of(
                 client.table(table).describe().location(), paths(table, "true").get(0));
+        flip(file, place);
+
+        assertThatThrownBy(() -> number("SELECT sum(amount) FROM ledger." + table))
+                .hasStackTraceContaining(file + " is damaged");
+        assertThatThrownBy(() -> sql("UPDATE ledger.%s SET id = 5 WHERE id = 0".formatted(table)))
+                .hasStackTraceContaining(file + " is damaged");
+        assertThat(version(table)).isEqualTo(1);
+    }
+
+    @Test
+    void rangesFromS3AreTestedToo() throws IOException {
+        sql("CREATE TABLE bucket.damaged AS SELECT id * %dL AS amount FROM range(0, 2, 1, 1)".formatted(AMOUNT));
+        String path = spark.sql("SELECT _file FROM bucket.damaged").first().getString(0);
+        String folder;
+        try (LedgerlineClient inS3 =
+                LedgerlineClient.connect(spark.conf().get("spark.sql.catalog.bucket.coordinator"))) {
+            folder = inS3.table("damaged").describe().location();
+        }
+        Store store = Stores.open(folder);
+        Path copy = FOLDER.resolve("damaged.parquet");
+        store.getFile(path, copy);
+        flip(copy, "page");
+        store.delete(List.of(path));
+        store.putFile(path, copy);
+
+        assertThatThrownBy(() -> number("SELECT sum(amount) FROM bucket.damaged"))
+                .hasStackTraceContaining(folder + "/" + path + " is damaged");
+    }
+
+    private static void flip(Path file, String place) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         ByteBuffer numbers = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         List<Integer> places = IntStream.range(0, bytes.length - Long.BYTES)
@@ -39,11 +73,5 @@ class DamagedFilesTest extends OnSpark {
                 .toList();
         bytes[places.get(place.equals("page") ? 0 : places.size() - 1)] ^= 64;
         Files.write(file, bytes);
-
-        assertThatThrownBy(() -> number("SELECT sum(amount) FROM ledger." + table))
-                .hasStackTraceContaining(file + " is damaged");
-        assertThatThrownBy(() -> sql("UPDATE ledger.%s SET id = 5 WHERE id = 0".formatted(table)))
-                .hasStackTraceContaining(file + " is damaged");
-        assertThat(version(table)).isEqualTo(1);
     }
 }

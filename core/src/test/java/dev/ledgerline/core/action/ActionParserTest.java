@@ -13,8 +13,12 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +34,27 @@ class ActionParserTest {
                 {'name':'tags','type':{'type':'array','elementType':'string'}}]}}],
              'partitionBy':['day','port'],'root':'/old'}"""), TableDefinition.class);
     private static final String FILE = "'path':'a','size':1,'partitionValues':{'day':'2026-12-01','port':null}";
+
+    @Test
+    void statisticsStayWithTheirColumnsWhenAFieldIsAddedBeforeThem() {
+        List<Field> columns = new ArrayList<>(TABLE.schema());
+        DataType.Struct box =
+                (DataType.Struct) columns.remove(columns.size() - 1).type();
+        List<Field> inBox = new ArrayList<>(box.fields());
+        inBox.add(0, Field.of("depth", DataType.Primitive.LONG));
+        columns.add(Field.of("box", new DataType.Struct(inBox)));
+        TableDefinition grown = TABLE.withSchema(columns);
+        String add = "{'add':{" + FILE + ",'stats':{'numRecords':3,'nullCount':{'n':0,'box':{'at':1,'tags':2}}}}}";
+
+        JsonBuffer out = new JsonBuffer(0);
+        new ActionWriter(grown)
+                .add(parse(ActionSchema.of(TABLE), utf8(add)).adds().batch(), 0, out);
+
+        assertThat(out.toString().strip().replace('"', '\'')).isEqualTo(add);
+        assertThat(ActionDigest.ofAdds(
+                        parse(ActionSchema.of(grown), utf8(add)).adds().batch()))
+                .isEqualTo(digest(add));
+    }
 
     @Test
     void anAddComesBackAsItWasCommitted() {
