@@ -113,6 +113,11 @@ public record TableDefinition(
         return List.copyOf(leaves);
     }
 
+    /** The number of {@link #leaves}, which tells the schemas of one table apart. */
+    public int leafCount() {
+        return countLeaves(schema);
+    }
+
     /** The top-level column with this name, in any letter case. */
     public Optional<Field> column(String name) {
         return schema.stream()
@@ -192,6 +197,14 @@ public record TableDefinition(
                 root,
                 TableProperties.changed(properties, changes),
                 fieldIds);
+    }
+
+    private static int countLeaves(List<Field> fields) {
+        int count = 0;
+        for (Field field : fields) {
+            count += field.type() instanceof DataType.Struct struct ? countLeaves(struct.fields()) : 1;
+        }
+        return count;
     }
 
     private void collectLeaves(List<Field> fields, List<String> path, List<Leaf> leaves) {

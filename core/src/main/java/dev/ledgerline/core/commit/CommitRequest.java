@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoredVersion the version that it brings back
  * @param merge the merge that it ends
  * @param imported whether it may remove paths that are not live, to keep the removal records of another log
- * @param columns how many columns its actions were read by, if the table may have had more by then
+ * @param columns how many leaves its actions were read by, if the table may have had more by then
  * @param checkedSlot as of which it was too young for its key to have been forgotten
  */
 public record CommitRequest(

@@ -234,7 +234,7 @@ public final class Committer {
             absence.requireCertain();
             long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
             if (request.columns() != null
-                    && request.columns() != draft.definition().schema().size()) {
+                    && request.columns() != draft.definition().leafCount()) {
                 // No outcome yet: the sender reads the actions again.
                 throw conflict("The table has gained columns since the actions were read.", draft);
             }

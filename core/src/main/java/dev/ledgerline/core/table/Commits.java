@@ -108,9 +108,7 @@ final class Commits {
                             read(known, ActionSchema.of(known.definition()), lines, length),
                             options,
                             storage.platform());
-                    return send(
-                            known,
-                            request.readByColumns(known.definition().schema().size()));
+                    return send(known, request.readByColumns(known.definition().leafCount()));
                 })
                 .map(result -> {
                     pin.require(known.id());
