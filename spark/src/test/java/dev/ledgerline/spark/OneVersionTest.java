@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import static dev.ledgerline.spark.Jobs.assertRefused;
+import static dev.ledgerline.spark.Jobs.clientOf;
 import static dev.ledgerline.spark.Jobs.runOnceItSaysThatItsRowsArePlainValues;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.assertConflict;
@@ -302,11 +303,11 @@ class OneVersionTest extends OnSpark {
     @Test
     void aCopyOfTheTargetIsAnotherTable() throws Exception {
         String table = newTable();
-        String folder =
-                client.table(table.substring("ledger.".length())).describe().location();
-        File unfinished = FOLDER.resolve(table + "-backup").toFile();
-        FileUtils.copyDirectory(new File(folder), unfinished);
-        FileUtils.moveDirectory(unfinished, new File(new File(folder) + "_old"));
+        product.output(
+                "recover",
+                table.substring("ledger.".length()) + "_old",
+                "--from",
+                clientOf(table).describe().location());
         appendOutside(table, 4, "d");
 
         sql("INSERT OVERWRITE " + table + " SELECT * FROM " + table + "_old");
