@@ -19,3 +19,4 @@ counts only if it is sure to reach an unmatched row, and then gets `conflict`.
 
 **Since then.** `v <> (lookup)` still passed for a negated subquery, which was listed as faults/01. Under [the transaction rule](../spark-transactions.md) no rewrite runs on an
 older version. These statements get `conflict`, and do what they say with `readVersion = none`: `MatchingConditionsTest`.
+The script of faults/01 took any error for an unsure run. Its replacement accepts a `conflict` only if no row has changed and the message names `readVersion`, and then requires the same rows as before with `none`.
