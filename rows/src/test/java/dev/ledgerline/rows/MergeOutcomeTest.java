@@ -8,6 +8,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.source.TextOptions;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,39 +59,36 @@ class MergeOutcomeTest {
     }
 
     @Test
-    void vacuumDeletesTheSourceOfAMergeThatStoppedBeforeItOpened() {
+    void vacuumDeletesTheSourceOfAMergeThatStallsBeforeItOpensAndTheMergeStartsAgain() throws IOException {
         Store folder = cluster.store("t");
         AtomicBoolean vacuumed = new AtomicBoolean();
 
-        assertMergeFails(ErrorCode.FORBIDDEN, call -> {
-            if (!call.is("POST", ".*/merges")) {
-                return call.forward();
+        mergeBehind(call -> {
+            if (call.is("POST", ".*/merges") && !vacuumed.get()) {
+                for (String note : folder.list("_staging/write-", "", 10)) {
+                    String aged = note.replaceFirst("write-\\d{15}", "write-000000000000001");
+                    folder.create(aged, ByteBuffer.wrap(Objects.requireNonNull(folder.read(note))));
+                }
+                cluster.client.table("t").vacuum(false, path -> vacuumed.set(path.startsWith("_staging/source-")));
             }
-            for (String note : folder.list("_staging/write-", "", 10)) {
-                String aged = note.replaceFirst("write-\\d{15}", "write-000000000000001");
-                folder.create(aged, ByteBuffer.wrap(Objects.requireNonNull(folder.read(note))));
-            }
-            cluster.client.table("t").vacuum(false, path -> vacuumed.set(path.startsWith("_staging/source-")));
-            return problem(403, "forbidden");
+            return call.forward();
         });
 
         assertThat(vacuumed).isTrue();
+        assertThat(cluster.select("FROM t")).containsExactly("(1, 20)");
     }
 
     private void assertMergeFails(ErrorCode code, Proxy.Script script) {
-        assertThatThrownBy(() -> {
-                    try (Proxy proxy = new Proxy(cluster, Duration.ofMinutes(1), script)) {
-                        new Rows(proxy.client)
-                                .merge(
-                                        "t",
-                                        cluster.file("id,kg\n1,20\n"),
-                                        List.of("id"),
-                                        TextOptions.DEFAULTS,
-                                        RewriteOptions.DEFAULTS);
-                    }
-                })
+        assertThatThrownBy(() -> mergeBehind(script))
                 .isInstanceOfSatisfying(
                         LedgerlineException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+
+    private void mergeBehind(Proxy.Script script) throws IOException {
+        try (Proxy proxy = new Proxy(cluster, Duration.ofMinutes(1), script)) {
+            Path source = cluster.file("id,kg\n1,20\n");
+            new Rows(proxy.client).merge("t", source, List.of("id"), TextOptions.DEFAULTS, RewriteOptions.DEFAULTS);
+        }
     }
 
     private static Proxy.Answer problem(int status, String code) {

@@ -139,7 +139,15 @@ final class MergeDriver {
         Staging staging = new Staging(store, opened.id());
         try {
             prepare.accept(staging);
-            completeTasks(read, opened, work, staging);
+            try {
+                completeTasks(read, opened, work, staging);
+            } catch (LedgerlineException e) {
+                throw hasLostSource(opened, work)
+                        ? LedgerlineException.conflict(
+                                "The merge's source was deleted from the table's folder. Nothing was changed.",
+                                read.version())
+                        : e;
+            }
             Task.Counts total = addUp(staging, opened.tasks());
             boolean changes = total.matchedRows() + total.insertedRows() > 0;
             return new RewriteReport(
@@ -152,6 +160,13 @@ final class MergeDriver {
         } finally {
             cleanUp(merge);
         }
+    }
+
+    /** Vacuum takes the source of a command that was paused for a day before it had withdrawn its note. */
+    private boolean hasLostSource(MergeInfo opened, Work work) {
+        return work instanceof Work.Upsert upsert
+                && store.size(upsert.source()) < 0
+                && Sweep.isOpen(table, opened.id());
     }
 
     private int countTasks(PlanRequest request) {
