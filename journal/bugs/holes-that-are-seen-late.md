@@ -29,3 +29,6 @@ that rule holds only after a second without a look. Sharing the readers' GETs of
 **What is left** Slots that are lost before anything records them leave no trace, so that has no fix. On S3, within a second of the last look, a slot
 in the place of a lost fence is still confirmed if it makes no version, or the successor has yet to write. The store then holds the same objects as after
 an ordinary takeover that the slot has beaten.
+
+**Positions** A client that was told of a lost slot now shows it to the coordinator, whose answer is `corrupt`, also once other slots have taken its place
+(`PositionsTest.aLostTailFailsTheRequestsOfWhoeverSawItAndNoOthers`).

@@ -118,7 +118,7 @@ final class Network {
             @Override
             public void tell(String address, String table, byte[] request) {
                 Coordinator to = coordinators.get(address);
-                if (isOpen(machine, to.machine)) {
+                if (to != null && isOpen(machine, to.machine)) {
                     scheduler.spawn(to.machine.tasks, "complaint", () -> {
                         scheduler.await(world.faults.latency(true), "complaint from " + machine.address);
                         serve(to.ledger, ledger -> ledger.receive(table, request)
@@ -171,6 +171,9 @@ final class Network {
             int pings,
             Predicate<Ledger> healthy,
             Function<Ledger, T> work) {
+        if (to == null) {
+            throw new PeerUnreachableException("an old table's log names a coordinator that is long gone");
+        }
         Reply<T> reply = new Reply<>();
         Scheduler.Task caller = scheduler.current();
         boolean sent = isOpen(from, to.machine);
@@ -211,7 +214,8 @@ final class Network {
     }
 
     private boolean answers(Machine from, Coordinator to, Predicate<Ledger> healthy) {
-        return isOpen(from, to.machine)
+        return to != null
+                && isOpen(from, to.machine)
                 && isOpen(to.machine, from)
                 && scheduler.isRunning(to.machine.tasks)
                 && healthy.test(to.ledger);

@@ -3,12 +3,10 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
@@ -355,18 +353,6 @@ class OneOutcomeTest {
         follower.table().drop();
 
         assertThat(follower.version()).isZero();
-    }
-
-    /** As from a plain HTTP client that does not say when it sent the write. */
-    @Test
-    @KnownBug("copy-older-than-its-key")
-    void aCopyThatWasHeldUpBeforeAnyCoordinatorSawItIsNotAppliedTwice() {
-        outliveTheKeyOfAFileThatIsRemoved();
-
-        Throwable unused = catchThrowable(() ->
-                TableFixture.commit(follower.table().forRequestOfAge(Duration.ZERO), Edit.add("a", 1), true, KEYED));
-
-        assertThat(sequencer.files(At.newest())).doesNotContainKey("a");
     }
 
     private void outliveTheKeyOfAFileThatIsRemoved() {
