@@ -23,6 +23,8 @@ With commits of 4,000 files, a cut amid a slot then cost 2.0 s, and none of 599 
 **What remains** One write of up to 12 KiB is up to ten packets. If the network fails for good between two of them, the lock is held as before: 30.6 s through a proxy that halves a small slot.
 `MINIO_IDLE_TIMEOUT=1s` bounds that: one failover then took 1.4 s.
 
+[Slot names that belong to a term](../writing-a-slot.md) would end it.
+
 **Test** `MinioLockTest`, on a real MinIO; its case of a small object is expected to fail. It replaces a test that only modelled the
 lock. `StoreCheckTest.aServerThatHonoursTheConditionOnlyForSmallObjectsIsRefused`.
 

@@ -1,6 +1,6 @@
 # After a set-back, versions whose files vacuum took are still planned
 
-Open, but reported by `verify --data`. Breaks R5.
+Fixed for older versions, and for points in time from format 3 on. Broke R5.
 
 **Found by** the independent test of the operator's tools.
 
@@ -8,17 +8,21 @@ Open, but reported by `verify --data`. Breaks R5.
 
 **Cause.** The log that was set back is the same as one in which vacuum never ran. Only the files' absence tells them apart, and plans do not look at files.
 
-**Fix, in part.** `verify --data`, the last step of a restore from a backup, walks the retained commits from the newest back and looks for each file that they removed (`OlderFiles`).
-It names the newest version that lacks one, and the retention that makes it expire. The status stays 0, or it would be 1 for a whole retention after a lost file's entry was rightly removed.
-It passes over the removals of an import, which include files that no version listed, and so misses a file that a catch-up removed and Delta then vacuumed (`CommandsTest.verifyNamesAVersionWhoseLostFileAnImportRemoved` is expected to fail). A folder that is out of reach, such as the retired root of an import, is reported in the same way; at first that failed the command. Until the operator acts, such a version is still planned.
+**Fix.** In a versioned bucket the sequencer keeps witnesses, `unvacuumed/<version>`: one from its first takeover, and one for each round of cleanup that follows a commit. Before vacuum deletes files, it deletes the witnesses of the versions
+that it gives up. A set-back does not bring those back, so versions before the oldest witness answer `version_expired`. That can include up to ten minutes of versions whose files are all there. It costs one listing when a coordinator first
+reads an older version, and one in each takeover. If vacuum has passed the point itself, the newest version can lack files too; `recover` and `verify --data` find that.
 
-**Why no whole fix is possible in this format.** A set-back takes away all that was written after the point, so the only evidence that vacuum can leave is the absence
+**Before that.** `verify --data`, the last step of a restore from a backup, walks the retained commits from the newest back and looks for each file that they removed (`OlderFiles`).
+It names the newest version that lacks one, and the retention that makes it expire. The status stays 0, or it would be 1 for a whole retention after a lost file's entry was rightly removed.
+It passes over the removals of an import, which include files that no version listed, and so misses a file that a catch-up removed and Delta then vacuumed (`CommandsTest.verifyNamesAVersionWhoseLostFileAnImportRemoved` is expected to fail). A folder that is out of reach, such as the retired root of an import, is reported in the same way; at first that failed the command.
+
+**Why it takes a witness.** A set-back takes away all that was written after the point, so the only evidence that vacuum can leave is the absence
 of an object from before it. There are three kinds:
 
 - The data files. A table whose files lie elsewhere, and which was emptied, has the same log and the same empty folder as one that was emptied, vacuumed and set back
   ([the same pair](emptied-table-of-files-elsewhere.md) limits `restore`). One must be planned and the other refused.
 - Slots, roots and runs. The point's newest version may need them, and their absence within the retention must mean `corrupt`, or lost data would pass for expired.
-- A witness, written with each removal and deleted by vacuum. No stored table has them, so the log would have to say from when on their absence counts. That is a new format.
+- A witness, written with each removal and deleted by vacuum. That was first thought to need a new format, to say from when on their absence counts. One more object, which is never deleted, says it too.
 
 `verify` does not expire such versions itself: that cannot be undone, and one mistyped entry would end all versions before its removal. The steps that it names do it for good.
 
@@ -26,6 +30,6 @@ of an object from before it. There are three kinds:
 whose versions must stay readable, and one look misses a vacuum that was cut short. Looking for every planned file costs a request each in every read of an older version.
 Letting a longer retention expire the version of an open merge would break merges in tables that were never set back.
 
-**Test.** `CommandsTest.verifyNamesARetainedVersionThatLacksAFile`. `LongerRetentionTest.theStepsThatVerifyNamesExpireSuchVersionsForGood`. `LongerRetentionTest.aMergeThatWasOpenAtThePointRevivesNoVacuumedVersion` is expected to fail.
+**Test.** `CommandsTest.verifyNamesARetainedVersionThatLacksAFile`. `LongerRetentionTest.theStepsThatVerifyNamesExpireSuchVersionsForGood`. `LongerRetentionTest.aMergeThatWasOpenAtThePointRevivesNoVacuumedVersion` and the test after it.
 
 **Cost.** In `verify --data`, a request for each retained commit that removes files, and one to the store for each removed file. Not timed.

@@ -12,11 +12,13 @@ import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.TableFixture;
+import dev.ledgerline.core.table.TableStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -24,7 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Three coordinators commit, read, take over and stall, and at some moment objects that the store had confirmed vanish.
- * {@code -Dseeds=1-10000} runs other seeds.
+ * A coordinator that never saw the lost end of a log cannot know of it until one that did has looked, so answers may
+ * disagree meanwhile, but only if nothing else shows the loss, and only in a table that then stops. {@code -Dseeds=1-10000} runs other seeds.
  */
 class LostSlotsSimulationTest {
     private static final String SEEDS = System.getProperty("seeds", "1-60");
@@ -59,11 +62,12 @@ class LostSlotsSimulationTest {
         private final Bench bench;
         private final List<Bench.Node> nodes = new ArrayList<>();
 
-        /** What each commit was acknowledged as, and every list of files that a coordinator has served. */
+        /** The version that each path was acknowledged in. */
         private final Map<String, Long> acknowledged = new HashMap<>();
 
         private final Map<Bench.Node, Plan> lastServed = new HashMap<>();
-        private final Map<Bench.Node, Long> revealed = new HashMap<>();
+        private boolean mayDisagree;
+        private boolean hasDisagreed;
         private boolean isLoaded = true;
         private boolean isDamaged;
         private int files;
@@ -123,6 +127,7 @@ class LostSlotsSimulationTest {
                         case SLOTS -> slots.subList(from, Math.min(slots.size(), from + 1 + bench.random.nextInt(8)));
                         case FOLDER -> objects.list(folder, "", Integer.MAX_VALUE);
                     });
+            mayDisagree = objects.size(slots.get(slots.size() - 1)) < 0;
         }
 
         /** Otherwise the loss took nothing that anyone needs, and every acknowledged commit is served. */
@@ -141,12 +146,15 @@ class LostSlotsSimulationTest {
                 }
             }
             assertThat(stopped).as("coordinators that refuse the table").isIn(0, nodes.size());
+            assertThat(hasDisagreed && stopped == 0)
+                    .as("going on after answers have disagreed")
+                    .isFalse();
             return stopped > 0;
         }
 
         private void commit(Bench.Node node) {
             String path = "file-" + files++;
-            long before = revealed.getOrDefault(node, 0L);
+            long before = seenBy(node);
             byte[] add =
                     "{\"add\":{\"path\":\"%s\",\"size\":1}}\n".formatted(path).getBytes(UTF_8);
             long version = node.ledger
@@ -154,13 +162,12 @@ class LostSlotsSimulationTest {
                     .commitLines(add, add.length, CommitOptions.NONE)
                     .version();
             assertThat(version).as("the version of %s", path).isGreaterThan(before);
-            assertThat(acknowledged).as("the commits before %s", path).doesNotContainValue(version);
+            requireAgreement(!acknowledged.containsValue(version), "Version " + version + " was acknowledged twice");
             acknowledged.put(path, version);
-            revealed.merge(node, version, Math::max);
         }
 
         private Plan read(Bench.Node node) {
-            long before = revealed.getOrDefault(node, 0L);
+            long before = seenBy(node);
             Plan plan = node.ledger
                     .table(TableFixture.NAME)
                     .readingAhead(
@@ -174,12 +181,26 @@ class LostSlotsSimulationTest {
             assertThat(plan.paths())
                     .containsAll(
                             lastServed.getOrDefault(node, new Plan(0, Set.of())).paths());
-            acknowledged.forEach((path, version) -> assertThat(plan.paths().contains(path))
-                    .as("whether version %d lists %s, of version %d", plan.version(), path, version)
-                    .isEqualTo(version <= plan.version()));
+            assertThat(plan.paths().stream().map(acknowledged::get).filter(Objects::nonNull))
+                    .as("the versions of the files of one plan")
+                    .doesNotHaveDuplicates();
+            acknowledged.forEach((path, version) -> requireAgreement(
+                    plan.paths().contains(path) == (version <= plan.version()),
+                    "Version " + plan.version() + " is wrong about " + path + " of version " + version));
             lastServed.put(node, plan);
-            revealed.merge(node, plan.version(), Math::max);
             return plan;
+        }
+
+        private static long seenBy(Bench.Node node) {
+            return node.ledger.status().stream()
+                    .mapToLong(TableStatus::version)
+                    .max()
+                    .orElse(0);
+        }
+
+        private void requireAgreement(boolean holds, String otherwise) {
+            assertThat(holds || mayDisagree).as(otherwise).isTrue();
+            hasDisagreed |= !holds;
         }
 
         private void repeat(Bench.Node node, int meanPauseMillis, Runnable action) {

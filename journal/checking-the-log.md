@@ -1,0 +1,71 @@
+# Is this still my log?
+
+## The problem
+
+Release 0.3 asked that in six ways: slot 0's term, the folder's inode, the date at which slot 0 arrived, the slot before, a listing of later slots and the marker. Each came from one bug,
+and two rested on timers of a second. A directory was listed, up to 4,096 names, for every commit and every read. Running coordinators still served versions that a restore in place had undone.
+
+## What replaced it
+
+A log's prefix is now used once, and each slot has a stamp, so most of the question has gone. Three facts are left, each one small request: the term's marker exists, the last slot has
+its stamp, and the catalog has no later record. [The protocols](../docs/protocols.md#checking-the-log) give the arguments. Origins are only read, for logs of format 2. Inodes, arrival dates, the guesses about
+half-made copies, aimed deletes and four methods of `Store` are gone.
+
+`StoreRequestsTest` counts in simulated time, on a quiet table. "Before" is the same test on the last commit with the old checks. Calls for inodes and dates, which the fake store does not see, are left out of it: five for a slot and three for a probe, in a directory.
+
+| | Before: requests | of them listings | round trips | After: requests | listings | round trips |
+| --- | --- | --- | --- | --- | --- | --- |
+| Commit, S3 | 3 | 0 | 2 | 6 | 0 | 2 |
+| Commit, S3, after a pause | 5 | 1 | 4 | 6 | 0 | 2 |
+| Read, S3 | 1 | 0 | 1 | 3 | 0 | 1 |
+| Commit, directory | 5 | 1 | | 7 | 0 | |
+| Read at the sequencer, directory | 6 | 1 | | 4 | 0 | |
+| Read at a follower, directory | 9, or 10 after a pause | 2 or 3 | | 4, and a question to the sequencer | 0 | |
+
+So S3 has no more round trips but more requests, and a round is as slow as the slowest of three. Reads that overlap share theirs. Slots in flight do not yet.
+A takeover in a directory now creates one marker and deletes another. The audit costs the sequencer about eight requests every 2 s on a busy table, and a follower three.
+
+## Why a commit is not one round trip
+
+The plan was to run the checks beside the write. Take a PUT that is held up while its checks pass. A successor fences the slot and commits the same version, the table is dropped, and its folder is removed. The PUT
+then lands and succeeds. The sequencer has had the same replies, in the same order, as in a run without faults, so it acknowledges a version that another commit has. The same happens if the store
+loses the fence, or a damaged table is recovered without a seal. Release 0.3 prevented this, by a read after the write.
+
+| Option | Why not |
+| --- | --- |
+| Believe a check for a second, and have successors wait that long | One round trip, but it rests on clocks, and a virtual machine's monotonic clock can stand still. Every failover would take that second longer |
+| Keep slots outside the table's folder | Survives the removal, but not a lost fence |
+| Overwrite a placeholder with `If-Match`, which fails once the folder is gone | A write ahead for every slot, and objects that change |
+
+Since one round must follow the write, the check of the last slot's stamp went there too. Only the two checks that answer a copy by hand or an emptied catalog run beside it.
+
+## A hole in a directory, without a listing
+
+A follower that finds the next slot absent must tell the end from a hole of any width.
+
+| Option | Why not |
+| --- | --- |
+| Try the next 8 or 32 names, and list once a second | Misses a wider hole for that second, which 0.3 did not |
+| An object that the sequencer replaces every eight slots | Three more syncs in eight commits |
+| Folders of 64 slots | Changes every slot's name |
+
+So the follower asks the sequencer for its last slot, as on S3, and lists only if it has no answer in 50 ms or the marker is gone. That also brings the slots, which it need not sync.
+
+## Stopping
+
+A lost slot and an undone one look alike. Release 0.3 went on serving them from memory, or forgot the table and served the shorter log. Now the process stops the table, and leaves a notice so that a restart does
+not forget. The price: a table whose last slot is lost is no longer read, and a restore in place under running coordinators ends in `recover`.
+
+A first idea was to let a fence behind the hole be the notice. It would collide with slots that are put back, and says nothing once another history has passed that place.
+
+Stopping for a hole in the middle would have been worse than 0.3, whose next checkpoint saved the commits behind it. So the audit writes a root first.
+
+`LostSlotsSimulationTest` first demanded that no coordinator ever goes below a version that it has passed on to a client. That failed in 14 of 640 seeds: the end of the log was lost, the coordinator had only forwarded
+the commit, and the sequencer had yet to look. Such a coordinator holds no evidence. A client that sends its position does, and the table stops once the sequencer has looked, which the test now demands.
+
+## A sequencer that replaced itself
+
+On MinIO a sequencer sometimes began a new term in its first seconds, with no fault. It does that when its marker is gone. One run of the outside check did not show it, so these causes were found by reading:
+
+- A follower that had found an unconfirmed slot deleted the marker after 200 ms, or at once if the last version was two seconds old, even while the sequencer was answering. It now waits for one that answers.
+- A follower's first question, between two cold processes, can take more than 600 ms, and one miss made it give up. It now asks twice.
