@@ -1,6 +1,7 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.replay.History;
@@ -121,7 +122,8 @@ public final class Head {
 
     private TailReader.@Nullable Word wordAt(TableState known) {
         Entry.Fence term = known.sequencer();
-        if (term == null || marker.isGone(term)) {
+        // In a directory, the terms of earlier formats had no marker.
+        if (term == null || term.format() < Envelope.FORMAT_VERSION || marker.isGone(term)) {
             return null;
         }
         long last = leads(known) ? lastSlot.get() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
