@@ -34,6 +34,7 @@
   </modules>
 
   <properties>
+    <aws.version>2.59.7</aws.version>
     <httpcore.version>5.4.4</httpcore.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

@@ -9,10 +9,6 @@
   <artifactId>ledgerline-s3</artifactId>
   <description>A store in an S3 bucket</description>
 
-  <properties>
-    <aws.version>2.59.7</aws.version>
-  </properties>
-
   <dependencyManagement>
     <dependencies>
       <dependency>
