@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -51,12 +50,14 @@ public final class Backup {
     private final Tally tally;
 
     /**
+     * How strict it is.
+     *
      * @param allowsMissing whether an entry whose file is unsound is copied without it. If none has a file, it always is
      * @param readsBack whether all that earlier backups copied is read, and copied again if it is damaged
      */
     public record Options(boolean allowsMissing, boolean readsBack) {}
 
-    /** @param target the folder for this name's backups */
+    /** Takes the folder for this name's backups as {@code target}. */
     public Backup(Store target, Copier copier, Options options) {
         this.folder = new BackupFolder(target, copier.resources());
         this.copier = copier;
@@ -65,7 +66,7 @@ public final class Backup {
         this.tally = new Tally(options.allowsMissing(), REMEDY);
     }
 
-    /** @param requirePin asks the sequencer, and throws unless the pin is still in the log */
+    /** {@code requirePin} asks the sequencer, and throws unless the pin is still in the log. */
     public CopyReport run(PinInfo pin, Runnable requirePin) {
         Store table = copier.open(pin.location());
         try (StoredLog log = new StoredLog(table, pin.incarnation(), resources)) {
@@ -76,8 +77,12 @@ public final class Backup {
             TableImage image = log.imageAt(pin.version());
             DataFolders data = new DataFolders(table, image.definition(), copier);
             requireApart(data);
-            copyRuns(image, log.storage());
-            List<RunRef> index = copyFiles(image, data, requirePin);
+            Manifest last = folder.newestSound();
+            copyRuns(
+                    image,
+                    log.storage(),
+                    last == null ? List.of() : last.image().storedRuns());
+            List<RunRef> index = copyFiles(image, filesToCopy(image.files(), data, last), data, requirePin);
             CopyReport report = tally.reportOn(image);
             publish(new Manifest(image, index, report.missingFiles()), log, requirePin);
             return report;
@@ -108,17 +113,20 @@ public final class Backup {
         }
     }
 
-    private void copyRuns(TableImage image, Storage source) {
+    /** @param checked the runs that an earlier backup has read back */
+    private void copyRuns(TableImage image, Storage source, List<RunRef> checked) {
         List<RunRef> runs = image.storedRuns();
         LongConsumer done = copier.meter()
                 .begin(
                         "Copying the entries",
                         runs.stream().mapToLong(RunRef::bytes).sum(),
                         "bytes");
-        Storage target = folder.storage();
         for (RunRef run : runs) {
             List<String> names = run.objectNames();
-            if (copyAbsent(source, names, done) || options.readsBack() || bytesOf(names) != run.bytes()) {
+            if (copyAbsent(source, names, done)
+                    || options.readsBack()
+                    || !checked.contains(run)
+                    || bytesOf(names) != run.bytes()) {
                 mendUnlessSound(source, names, storage -> storage.readBack(run, Cores.Priority.BULK));
             }
         }
@@ -177,8 +185,7 @@ public final class Backup {
         }
     }
 
-    private List<RunRef> copyFiles(TableImage image, DataFolders data, Runnable requirePin) {
-        Snapshot files = filesToCopy(image.files(), data);
+    private List<RunRef> copyFiles(TableImage image, Snapshot files, DataFolders data, Runnable requirePin) {
         tally.leftOut(image.files().liveFiles() - files.liveFiles());
         if (files.liveFiles() == 0) {
             return List.of();
@@ -193,14 +200,12 @@ public final class Backup {
         }
     }
 
-    private Snapshot filesToCopy(Snapshot files, DataFolders data) {
+    private Snapshot filesToCopy(Snapshot files, DataFolders data, @Nullable Manifest last) {
         if (options.allowsMissing()) {
             return data.narrow(files, folder.storage());
         }
         // The files may all lie elsewhere, but a table that has lost them must not hide the backup that has them.
-        OptionalLong newest = folder.backups().findFirst();
-        Manifest last = newest.isPresent() ? folder.manifestIfSound(newest.getAsLong()) : null;
-        boolean mayLackAll = newest.isEmpty() || (last != null && !last.hasDataFiles());
+        boolean mayLackAll = last == null || !last.hasDataFiles();
         return mayLackAll && data.narrow(files, folder.storage()).liveFiles() == 0 ? Snapshot.EMPTY : files;
     }
 

@@ -79,6 +79,17 @@ final class BackupFolder {
         }
     }
 
+    @Nullable
+    Manifest newestSound() {
+        for (var numbers = backups().iterator(); numbers.hasNext(); ) {
+            Manifest manifest = manifestIfSound(numbers.nextLong());
+            if (manifest != null) {
+                return manifest;
+            }
+        }
+        return null;
+    }
+
     /** Returns false if another backup has taken the number. */
     boolean publish(long number, Manifest manifest) {
         return Envelope.BACKUP.create(store, MANIFESTS + Ordinals.descending(number), manifest);

@@ -38,10 +38,10 @@ public final class Recover {
     private final Options options;
     private final Tally tally;
 
-    /** @param version null for the newest */
+    /** Without a version, the source's newest is recovered. */
     public record Options(@Nullable Long version, boolean replace, boolean allowsMissing) {}
 
-    /** @param source the folder that was read */
+    /** The folder that was read, what was copied, and the table that it became. */
     public record Result(String source, CopyReport copy, RecoveryInfo table) {}
 
     public Recover(Copier copier, Options options) {
@@ -51,7 +51,7 @@ public final class Recover {
         this.tally = new Tally(options.allowsMissing(), REMEDY);
     }
 
-    /** @param begin with {@code publish}, calls those methods of a coordinator's {@link Recoveries} */
+    /** {@code begin} and {@code publish} call those methods of a coordinator's {@link Recoveries} */
     public Result run(
             Store from,
             String name,

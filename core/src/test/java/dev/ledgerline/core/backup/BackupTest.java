@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
@@ -277,6 +278,25 @@ class BackupTest {
 
         assertThat(node.backup(new Backup.Options(false, true)).copiedFiles()).isEqualTo(1);
         assertThat(site.backedUp()).isEqualTo(node.contents());
+    }
+
+    @Test
+    void aDamagedRunIsNotBackedUpThoughAKilledBackupHasCopiedIt() {
+        node.append("a", "b", "c", "d");
+        String run = node.table()
+                .read(At.newest())
+                .files()
+                .get(0)
+                .run()
+                .ref()
+                .objectNames()
+                .get(0);
+        site.objects().flipBit(site.only("served/t/", run), 1);
+        Node dying = site.start();
+        dying.store.crashAt(0, Kind.CREATED.of(run));
+        assertThatThrownBy(dying::backup).isInstanceOf(SimulatedCrash.class);
+
+        assertRefused(ErrorCode.CORRUPT, node::backup).hasMessageContaining("No backup was made");
     }
 
     @Test

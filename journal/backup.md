@@ -1,0 +1,85 @@
+# Backup and recovery
+
+## The problem
+
+A backup was a copy of a folder, and a restore put it back. Four of the known losses came from that: a half copy was served, a folder that was restored in place
+served undone versions, a writer was confirmed without its files, and a bucket that was set back planned files that vacuum had taken. On S3 there was no way at all
+to copy a table in use. The fixes guessed from inodes and dates. With [the catalog](catalog.md), a copy can instead be checked first and named last.
+
+## Who copies
+
+| option | verdict |
+| --- | --- |
+| A coordinator, given the target | An `admin` token could then read and write any place that the coordinator can, and terabytes would pass through its 1 GiB |
+| The command, by plans and commits as JSON | Needs no knowledge of the format, but parses and sorts all 60M entries again, and cannot carry keys |
+| **The command, from store to store** | Runs are copied as they are. Coordinators pin, choose a folder and publish it, and take no path from the caller |
+
+## What counts as new
+
+| option | verdict |
+| --- | --- |
+| Same path, size and `modificationTime` | Wrong. The time is optional and the writer's own, so a path that is added again can have the very same entry |
+| The store's date of the file too | S3 tells whole seconds and `cp -p` keeps dates, and it costs a request for each file |
+| The commits since the last backup | They have expired just when vacuum has freed a path |
+| Names made of the content's hash | Every file is read at every backup, and no person can browse the result |
+| **The run that holds the entry, and else the content** | A run never changes, so its id and a path name one entry for good. An entry in another run is compared by CRC32C |
+
+The price is that a file is read once more, though not written, if compaction has moved its entry since the last backup. After `checkpoint --full` that is every file:
+2.4 s instead of 1.6 s for 100,000 cached files, and the whole table's bytes on S3. A checksum in the entry would end that.
+
+The index of copies is made of ordinary runs, so it is merged with the entries in one pass. It is saved every second at first, and later every minute. A backup
+that was killed after 5 s had saved 8,192 of 100,000 files, and the repeat copied the rest.
+
+Nothing in a backup's folder is deleted. Pruning would have to be safe against a paused backup that still means to name a file, and against a recovery that is reading
+it, with no log there to order them. Keeping all makes every overlap harmless, and gives `--version` for free.
+
+A repeat that trusted its index would report success on a backup that has lost files. Looking for every copy is 60M requests. So it looks for 10,000, which is all of a
+small table, and for the rest if one is gone.
+
+## The pin
+
+An open merge already keeps its version, and was the first thought. But it plans all files, lives for an hour after its process, and shows in `merges`. A pin is two
+entries, and shares one method with merges, `oldestHeldVersion`. The sequencer drops one that is not renewed for a minute. That time is only about thrift: the backup asks the log
+for its pin before it saves the index and before the manifest. Asking only before the manifest is not enough, since the next backup believes the index.
+
+## A new id
+
+A recovered table could keep its id, so that readers carry on. But a writer holds the id and the old folder, a reader holds the old `location` while it plans, and a stream holds a version of
+another history. Each would need a check of its own. With a new id, all of them meet the refusal that a drop already has.
+
+Its first version adds every file. A client that follows commits by number alone would take those for new rows, so one version is always skipped, and it gets 410 instead.
+
+The new log must begin above the old one's end, which moves until the seal. So the seal is conditional on a highest version. If the table has passed that, the new log gets one more slot
+that skips further, by 256 and then fourfold. That slot is safe only because the old table has already passed the bound of every earlier attempt. With a writer at
+about 40 commits a second, the table went from version 102 to 355.
+
+The entries are rewritten, not copied: their names must carry slots of the new log, dead rows cannot be part of a commit, and imported files become the table's own.
+
+## Wrong guesses
+
+- **The recovery's folder was first to be named by a hash** of the source and the catalog's number, so that a repeat finds it. A store that is emptied would then use a log's prefix twice. The name
+  is random, and a repeat finds the folder by the note in it.
+- **A repeat after the last step first succeeded** without `--replace`. But then a taken name was sometimes no error. It is a conflict that says where the table came from.
+- **The history was to tell** a table whose files lie elsewhere from one that has lost them, by the operation `append`. The coordinator gives that name to any commit of adds. Nothing tells
+  the two apart, so entries alone are backed up if not one has a file, unless that would hide a backup that has files. A copy made by hand gets no such leave, since the log is what people copy first.
+- **An empty folder was to show that no file is there.** `synth` keeps an object of its own in it, and with one stray file, 60M absent ones were looked for at 22,000 a second. Now a folder of under 4,096
+  objects is listed, and its names are looked up in the runs: 1.3 s.
+- **A slower backup was to yield only to manifests written after its start.** The test that overlaps two at every step paused it between its pin and that listing. It now yields to any later version that the log has.
+
+## Measured
+
+One run each, on 32 cores at a load of 50 to 115 from other work, so these are orders of magnitude. The table lies in a directory, and MinIO on the same disk.
+
+| table | step | `--memory` | time | VmHWM |
+| --- | --- | --- | --- | --- |
+| 60M entries, 6 columns, 6.5 GB, no data files | backup | 1 GiB | 8.1 s | 476 MiB |
+| | repeat | 256 MiB | 1.1 s | 103 MiB |
+| | recover | 1 GiB | 21 s | 614 MiB |
+| | recover | 256 MiB | 101 s | 197 MiB |
+| 100,000 files of 4 KiB | backup, repeat, recover; directory | 1 GiB | 40, 1.6, 40 s | 526 MiB |
+| | the same on MinIO | 256 MiB | 67, 4.5, 56 s | 166 MiB |
+| 16 files of 128 MiB | backup, repeat, recover; directory | 1 GiB | 1.5, 0.9, 1.5 s | 158 MiB |
+| | the same on MinIO | 256 MiB | 5.0, 1.7, 4.1 s | 162 MiB |
+WALK
+
+Small files go at 2,500 a second into a directory, where each takes two syncs. At that rate a first backup of 60M takes seven hours. Syncing each folder once for a batch is the next thing to try.
