@@ -80,6 +80,6 @@ One run each, on 32 cores at a load of 50 to 115 from other work, so these are o
 | | the same on MinIO | 256 MiB | 67, 4.5, 56 s | 166 MiB |
 | 16 files of 128 MiB | backup, repeat, recover; directory | 1 GiB | 1.5, 0.9, 1.5 s | 158 MiB |
 | | the same on MinIO | 256 MiB | 5.0, 1.7, 4.1 s | 162 MiB |
-WALK
+| 60M empty files in 16 interleaved runs, whose reads and writes a stand-in answers | backup, repeat, recover | a heap of 110 MiB | 164, 32, 103 s | 179 MiB |
 
 Small files go at 2,500 a second into a directory, where each takes two syncs. At that rate a first backup of 60M takes seven hours. Syncing each folder once for a batch is the next thing to try.

@@ -143,7 +143,7 @@ class RecoverTest {
         node.removeEntry("a");
         Node other = site.start();
         node.store.at(0, Kind.DELETE.of("served/t/a"), () -> other.recover(REPLACE));
-        catchThrowable(node::outliveRetention);
+        assertRefused(ErrorCode.NOT_FOUND, node::outliveRetention);
 
         assertThat(site.names("served/t/a")).isEmpty();
         assertThat(node.contents()).isEqualTo(backedUp);

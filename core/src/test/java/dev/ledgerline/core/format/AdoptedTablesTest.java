@@ -40,7 +40,7 @@ class AdoptedTablesTest {
 
         assertThat(copy.names()).isEqualTo(before);
         try (SampleTable sample = SampleTable.open(store)) {
-            assertThat(sample.plan((int) version, "TRUE")).isEqualTo(StoredTablesTest.linesAt(SampleHistory.NEWEST));
+            assertThat(sample.plan(version, "TRUE")).isEqualTo(StoredTablesTest.linesAt(SampleHistory.NEWEST));
             assertThat(sample.table().verify().problems()).isEmpty();
         }
     }
