@@ -24,7 +24,7 @@ A record under `_catalog/NAME/` says which log a name stands for, and each log h
 | Option | Outcome |
 | --- | --- |
 | The record holds the definition, and whoever opens the table writes its first slots | One write fewer. But a log that has not begun looks like one whose folder was removed, and would silently start again at version 0 |
-| Write the log, then publish | Chosen. An empty log under a record is always damage. A create that dies leaves two small objects (nine on S3) that nothing names |
+| Write the log, then publish | Chosen. An empty log under a record is always damage. A create that dies leaves a few small objects that nothing names |
 
 A prepared log is written by an ordinary sequencer, whose binding is in force without asking the catalog. So the creator leads the table
 afterwards, as before, and recovery prepares its log with the same code.
@@ -61,7 +61,7 @@ bring the age check back.
 | Write only the record, and leave the fence to the first write | Chosen. Until then an old coordinator and the new ones share one log by its own rules. A store without the mark is served as if the records were there, so nothing waits for migration |
 
 The first sketch did not read the logs at all. But then a dropped table whose folder is removed, which is harmless, looks like a live one
-whose folder is lost. So the record gets the table's id if the log tells one.
+whose folder is lost. So the record gets the table's id if the log tells one, and a dropped table's log is sealed and its name freed.
 
 An old coordinator does not know the catalog, and would take a new table's folder for empty. So each folder gets an object of format 3 at the
 old place of slot 0, which it refuses with "Upgrade Ledgerline".
@@ -87,4 +87,6 @@ log is simply left alone, so a bucket can be set back to before a drop at any ti
   passed without forcing their race. The matcher now tells the two apart.
 - A look for an old log read slot 0 and then listed the folder. A rival create could store its notice in between, which then passed for
   the rest of an old log. The simulation found it; the test that paused a create at each step had let the rival finish.
+- Once the simulation also removed folders, it showed two false reports of damage: to a request that named an earlier table while the present
+  one was lost, and to a first create whose rival had won, been dropped, and had its folder removed.
 - A log of format 2 whose folder has been removed has nothing to seal. The first version tried to, and failed on its missing table.

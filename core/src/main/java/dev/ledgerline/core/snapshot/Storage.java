@@ -2,6 +2,7 @@ package dev.ledgerline.core.snapshot;
 
 import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.cache.RecentObjects;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.Duplicates;
@@ -19,20 +20,10 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** One table's {@code _ledgerline} folder, with the process's resources for reading and writing the runs in it. */
+/** The folder of one table's log, with the process's resources for reading and writing the runs in it. */
 public record Storage(Store store, Runs runs, Resources resources) {
-    public static final String FOLDER = "_ledgerline";
-
-    /** Under {@link #FOLDER}, for the files that Iceberg's readers open. */
+    /** Under {@link Placement#METADATA}, for the files that Iceberg's readers open. */
     public static final String ICEBERG_FOLDER = "iceberg/";
-
-    public static Storage of(Store root, String table, Resources resources) {
-        return of(root.under(table), resources);
-    }
-
-    public static Storage of(Store tableFolder, Resources resources) {
-        return in(tableFolder.under(FOLDER), resources);
-    }
 
     public static Storage in(Store logFolder, Resources resources) {
         return new Storage(logFolder, new Runs(logFolder, resources), resources);

@@ -82,7 +82,7 @@ public final class Ledger implements AutoCloseable {
                 binding -> new OpenTable(root, binding, resources, planner, peers, process, this::maxTailBytes));
         this.finder = new TableFinder(root, resources, catalog, tables);
         this.names = new NameChanges(root, resources, catalog, tables, finder);
-        this.migration = new Migration(catalog, finder, resources.platform());
+        this.migration = new Migration(catalog, finder, names, resources.platform());
         this.closedMerges = new ClosedMerges(tables, finder, resources.platform());
         this.contact = new StoreContact(root, resources.platform(), tables);
         this.nextBallastNanos = resources.platform().nanoTime();

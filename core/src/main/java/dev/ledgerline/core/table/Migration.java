@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each table of format 1 or 2 its first record, and then marks the store. It touches no log: each goes on where
- * it is, behind the fence of its next takeover. Tables are served all along, so any number of processes may do this at
+ * Gives each table of format 1 or 2 its first record, and then marks the store. A live table's log goes on where it
+ * is, behind the fence of its next takeover. Tables are served all along, so any number of processes may do this at
  * once, and stop anywhere. One thread at a time.
  */
 final class Migration {
@@ -23,11 +23,13 @@ final class Migration {
 
     private final Catalog catalog;
     private final TableFinder finder;
+    private final NameChanges names;
     private final Platform platform;
     private volatile boolean isDone;
     private volatile long nextTryNanos;
 
-    Migration(Catalog catalog, TableFinder finder, Platform platform) {
+    Migration(Catalog catalog, TableFinder finder, NameChanges names, Platform platform) {
+        this.names = names;
         this.catalog = catalog;
         this.finder = finder;
         this.platform = platform;
@@ -51,17 +53,11 @@ final class Migration {
     private boolean run() {
         List<String> unexamined = new ArrayList<>();
         for (String name : catalog.unmigrated()) {
-            CatalogRecord first;
             try {
-                first = missingRecord(name);
+                migrate(name);
             } catch (LedgerlineException e) {
                 LOG.debug("The folder {} is not migrated yet: {}", name, e.detail());
                 unexamined.add(name);
-                continue;
-            }
-            if (first != null) {
-                catalog.publish(null, first);
-                LOG.info("The catalog now names the table {}.", name);
             }
         }
         if (!catalog.isMarked()) {
@@ -70,19 +66,29 @@ final class Migration {
         return unexamined.isEmpty();
     }
 
-    private @Nullable CatalogRecord missingRecord(String name) {
-        CatalogRecord newest = catalog.newest(name);
-        if (newest == null || !newest.isInPlace() || catalog.read(name, 0) != null) {
-            return null;
+    private void migrate(String name) {
+        CatalogRecord record = catalog.newest(name);
+        if (record == null || !record.isInPlace()) {
+            return;
         }
+        if (catalog.read(name, 0) == null) {
+            record = catalog.publish(null, CatalogRecord.inPlace(name, idOf(name)));
+            LOG.info("The catalog now names the folder {}.", name);
+        }
+        if (record.tableId() == null) {
+            names.finishOldDrop(name);
+        }
+    }
+
+    /** Null if the table was dropped, or its log is damaged. Only a record with an id makes an empty folder a loss. */
+    private @Nullable String idOf(String name) {
         try {
-            // The id tells a table whose folder is lost later from one that had been dropped.
-            return CatalogRecord.inPlace(name, finder.summarize(name).id());
+            return finder.summarize(name).id();
         } catch (LedgerlineException e) {
             if (e.code() != ErrorCode.CORRUPT) {
                 throw e;
             }
-            return newest;
+            return null;
         }
     }
 }

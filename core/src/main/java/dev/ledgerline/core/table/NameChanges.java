@@ -105,7 +105,13 @@ final class NameChanges {
                 return null;
             }
             OpenTable prepared = tables.prepare(Binding.unpublished(key.name(), placement));
-            prepared.router().send(new Request.Create(key.hash(), id, definition));
+            try {
+                prepared.router().send(new Request.Create(key.hash(), id, definition));
+            } catch (LedgerlineException e) {
+                requireDamage(e);
+                // A rival has had the name's folder and was dropped, and somebody has removed it.
+                return null;
+            }
             CatalogRecord next = CatalogRecord.binding(key.name(), holder.record, placement, id, key.hash());
             key.carryOver(holder.state);
             CatalogRecord winner = publish(holder, next, null, Long.MAX_VALUE);
@@ -163,6 +169,18 @@ final class NameChanges {
                                 "The table %s is at version %d, not %d, and was not dropped."
                                         .formatted(key.name(), holder.version(), version),
                                 holder.version()));
+    }
+
+    /** Frees the name in the catalog too, if its log ends with a drop of format 1 or 2. */
+    void finishOldDrop(String name) {
+        attempt(name, holder -> {
+            if (holder.record != null && holder.state != null && holder.state.identity() != null && !holder.isTaken()) {
+                NameKey key = keyOf(name, "drop", null);
+                key.carryOver(holder.state);
+                publish(holder, holder.record.dropping(holder.state.id(), key.hash()), null, Long.MAX_VALUE);
+            }
+            return holder;
+        });
     }
 
     /** See {@link Ledger#bind}. */

@@ -11,6 +11,7 @@ import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionSchema;
+import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
@@ -388,10 +389,20 @@ public final class Table {
             } catch (LedgerlineException e) {
                 // The folder of a table that has ended may be removed at any moment, with its seal.
                 boolean mayHaveEnded = e instanceof TableEndedException || e.code() == ErrorCode.CORRUPT;
-                if (!mayHaveEnded || on.table.binding().isInForce()) {
+                if (!mayHaveEnded) {
+                    throw e;
+                } else if (on.table.binding().isInForce()) {
+                    requireMeant(on.table.binding().record());
                     throw e;
                 }
             }
+        }
+    }
+
+    /** The damage of a table is no answer to a call that is meant for an earlier one. */
+    private void requireMeant(@Nullable CatalogRecord record) {
+        if (record != null && record.tableId() != null && !record.isInPlace()) {
+            pin.check(record.tableId());
         }
     }
 

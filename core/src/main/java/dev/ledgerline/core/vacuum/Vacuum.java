@@ -3,6 +3,7 @@ package dev.ledgerline.core.vacuum;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.VacuumReport;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
@@ -45,7 +46,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Vacuum {
     private static final Logger LOG = LoggerFactory.getLogger(Vacuum.class);
-    private static final String METADATA_FOLDER = Storage.FOLDER + "/";
+    private static final String METADATA_FOLDER = Placement.METADATA + "/";
     private static final long RECORDS_PER_ROUND = 1 << 24;
     private static final int DELETES_AT_ONCE = 1000;
     private static final int MAX_CONFLICTS = 8;

@@ -124,7 +124,8 @@ public class MigrationTest {
     @Test
     void onlyTheRemovedFolderOfALiveTableIsDamage() {
         start().migrate();
-        removeFolder("dropped");
+        // As a removal leaves it that is under way, or that a late slot has followed.
+        store.objects().delete(List.of("dropped/_ledgerline/" + Log.nameOf(1)));
         removeFolder("plain");
 
         assertRefused(ErrorCode.NOT_FOUND, () -> describe("dropped"));
@@ -214,6 +215,7 @@ public class MigrationTest {
     private void assertMigrated() {
         Catalog catalog = new Catalog(store.durableObjects(), resources.resources());
         assertThat(catalog.isMarked()).isTrue();
+        assertThat(catalog.newest("dropped").placement()).isNull();
         assertThat(List.of("dropped", "plain", "reused")).allMatch(name -> catalog.read(name, 0) != null);
         assertServesOldTables(start());
     }

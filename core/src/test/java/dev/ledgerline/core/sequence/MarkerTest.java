@@ -26,8 +26,9 @@ class MarkerTest {
     private final ManualClock clock = new ManualClock(1);
     private final FaultyStore store = new FaultyStore();
     private final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
-    private final Log log =
-            new Log(Storage.of(store, "t", resources.resources()), Binding.unpublished("t", Placement.inPlace("t")));
+    private final Log log = new Log(
+            Storage.in(Placement.inPlace("t").logFolder(store), resources.resources()),
+            Binding.unpublished("t", Placement.inPlace("t")));
     private final Marker marker = new Marker(log, clock, BooleanSupplier::getAsBoolean);
 
     @AfterEach

@@ -18,7 +18,9 @@ final class DurableLog {
     private String folder;
     private CatalogRecord seal;
     private long nextRecord;
+    private boolean isLost;
     private String markerName;
+    private boolean isFree;
     private boolean followsFence;
     private long term;
     private long nextSlot;
@@ -31,7 +33,9 @@ final class DurableLog {
 
     /** Shows each entry of the next slot to {@code reader}, with the slot's number. Returns false if there is none yet. */
     boolean advance(ObjLongConsumer<Entry> reader) {
-        if (nextSlotName == null || !world.store.isDurable(nextSlotName)) {
+        if (isLost && advanceCatalog()) {
+            return true;
+        } else if (nextSlotName == null || !world.store.isDurable(nextSlotName)) {
             return advanceCatalog();
         }
         Slot slot = Envelope.SLOT.read(world.store.objects(), nextSlotName, Slot.class);
@@ -60,6 +64,16 @@ final class DurableLog {
         return true;
     }
 
+    /** The log is about to be removed, so its successor may come without a seal. */
+    void lose() {
+        isLost = true;
+    }
+
+    /** Whether the last record that has been passed frees the name. */
+    boolean isFree() {
+        return isFree;
+    }
+
     /** With a closing slash. Null until the name has been given to a table. */
     String folder() {
         return folder;
@@ -71,10 +85,15 @@ final class DurableLog {
             return false;
         }
         CatalogRecord record = Envelope.CATALOG.read(world.store.objects(), object, CatalogRecord.class);
-        assertThat(nextSlotName)
-                .as("the next slot of a log that has a successor")
-                .isNull();
-        assertThat(seal).as("the seal before %s", record).isIn(record, null);
+        if (!isLost) {
+            assertThat(nextSlotName)
+                    .as("the next slot of a log that has a successor")
+                    .isNull();
+            assertThat(seal).as("the seal before %s", record).isIn(record, null);
+        }
+        isLost = false;
+        isFree = record.placement() == null;
+        nextSlotName = null;
         nextRecord++;
         seal = null;
         if (record.placement() != null) {

@@ -48,6 +48,7 @@ final class Generations {
         AN_ANSWER_IS_IN_THE_LOG,
         A_MERGE_ENDS_ONCE,
         A_FOLDER_IS_USED_ONCE,
+        ONLY_A_LOST_TABLE_IS_CORRUPT,
         A_DROPPED_TABLE_NEVER_COMES_BACK,
         A_PLAN_HAS_THE_FILES_OF_THE_TABLE_THAT_IT_NAMES
     }
@@ -63,6 +64,7 @@ final class Generations {
         private final Set<String> abandoned = new HashSet<>();
         private final Map<String, Long> committed = new HashMap<>();
         private boolean dropped;
+        private boolean isLost;
 
         /** The number of the first request that was made after a drop of this table had been acknowledged. */
         private int knownDroppedFrom = Integer.MAX_VALUE;
@@ -135,8 +137,28 @@ final class Generations {
 
     void follow() {
         while (log.advance((entry, slot) -> landed(entry))) {
-            world.scheduler.note("a slot of " + NAME);
+            world.scheduler.note("a slot or record of " + NAME);
+            if (log.isFree() && exists()) {
+                world.truth.count("drop without a seal");
+                dropNewest();
+            }
         }
+    }
+
+    /** As somebody does by hand, whether or not the table has been dropped. */
+    void removeFolder(Generation table) {
+        follow();
+        if (!table.dropped) {
+            table.isLost = true;
+            log.lose();
+        }
+        world.truth.count("removed folder");
+        world.store.objects().delete(world.store.objects().list(table.location + "/", "", Integer.MAX_VALUE));
+    }
+
+    /** Whether a table has lost its folder before its drop, so that requests may report damage. */
+    boolean hasLostAny() {
+        return tables.values().stream().anyMatch(table -> table.isLost);
     }
 
     /** Returns whether another copy had been answered by now. */
@@ -181,7 +203,10 @@ final class Generations {
                     request,
                     code);
         }
-        if (isRepeat && code != ErrorCode.BUSY && code != ErrorCode.OUTCOME_UNKNOWN) {
+        boolean meetsLoss =
+                code == ErrorCode.CORRUPT && request.kind != Kind.DROP && request.table != null && request.table.isLost;
+        require(Rule.ONLY_A_LOST_TABLE_IS_CORRUPT, code != ErrorCode.CORRUPT || meetsLoss, request);
+        if (isRepeat && !meetsLoss && code != ErrorCode.BUSY && code != ErrorCode.OUTCOME_UNKNOWN) {
             boolean mayFindNothing =
                     switch (request.kind) {
                         case CREATE, DROP -> false;
@@ -228,10 +253,7 @@ final class Generations {
                     newest.location);
             tables.put(newest.id, newest);
         } else if (entry instanceof Entry.Sealed) {
-            boolean asked = requests.stream()
-                    .anyMatch(drop -> drop.kind == Kind.DROP && newest.equals(drop.table) && drop.liveCopies > 0);
-            require(Rule.A_WRITE_REACHES_ONLY_THE_TABLE_THAT_IT_NAMES, asked, "a drop of", newest.id);
-            newest.dropped = true;
+            dropNewest();
         } else if (entry instanceof Entry.MergeOpened opened) {
             // All attempts with one key share this part of the id, whatever their table.
             require(Rule.A_WRITE_TAKES_EFFECT_ONCE, openings.add(opened.id().low()), opened);
@@ -259,6 +281,13 @@ final class Generations {
             paths.add(source.name());
         }
         newest.versions.add(paths);
+    }
+
+    private void dropNewest() {
+        boolean asked = requests.stream()
+                .anyMatch(drop -> drop.kind == Kind.DROP && newest.equals(drop.table) && drop.liveCopies > 0);
+        require(Rule.A_WRITE_REACHES_ONLY_THE_TABLE_THAT_IT_NAMES, asked, "a drop of", newest.id);
+        newest.dropped = true;
     }
 
     private void requireOpen(RunId merge) {

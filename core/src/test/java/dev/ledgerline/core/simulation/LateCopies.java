@@ -2,6 +2,7 @@ package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
@@ -57,14 +58,15 @@ final class LateCopies {
     }
 
     private void drop(Client client, Generation table) {
+        if (world.chance(20)) {
+            generations.removeFolder(table);
+        }
         Optional<Boolean> dropped = send(client, generations.newRequest(Kind.DROP, table), (ledger, key) -> {
             open(ledger, table).drop(key);
             return true;
         });
         if (dropped.isPresent() && world.chance(50)) {
-            world.referee.follow();
-            world.truth.count("removed folder");
-            world.store.objects().delete(world.store.objects().list(table.location + "/", "", Integer.MAX_VALUE));
+            generations.removeFolder(table);
         }
     }
 
@@ -167,7 +169,20 @@ final class LateCopies {
         return ask(client, copy);
     }
 
-    static <T> Optional<T> ask(Client client, Function<Ledger, T> work) {
+    private <T> Optional<T> ask(Client client, Function<Ledger, T> work) {
+        return askOfOtherTable(client, ledger -> {
+            try {
+                return work.apply(ledger);
+            } catch (LedgerlineException e) {
+                // The referee knows only of damage to the main table.
+                throw e.code() == ErrorCode.CORRUPT && generations.hasLostAny()
+                        ? LedgerlineException.busy(e.detail())
+                        : e;
+            }
+        });
+    }
+
+    static <T> Optional<T> askOfOtherTable(Client client, Function<Ledger, T> work) {
         return client.askLedger(ledger -> {
             try {
                 return work.apply(ledger);

@@ -19,6 +19,9 @@ import java.util.TreeSet;
 
 /** Two tables of format 2, one of them dropped, which clients use while the coordinators migrate the store. */
 final class OldTables {
+    /** Their logs name it as their sequencer, and an upgraded coordinator answers there. */
+    static final String ADDRESS = "http://127.0.0.1:17431";
+
     private static final String LIVE = "plain";
     private static final String DROPPED = "dropped";
 
@@ -37,14 +40,14 @@ final class OldTables {
 
     void step(Client client) {
         if (world.chance(20)) {
-            LateCopies.ask(client, ledger -> ledger.create(DROPPED, world.scenario.table(), "again")
+            LateCopies.askOfOtherTable(client, ledger -> ledger.create(DROPPED, world.scenario.table(), "again")
                             .id())
                     .ifPresent(createdIds::add);
             return;
         }
         String path = "file-" + sent.size();
         sent.add(path);
-        LateCopies.ask(
+        LateCopies.askOfOtherTable(
                         client,
                         ledger -> TableFixture.commit(ledger.table(LIVE), Edit.add(path, 1), true, CommitOptions.NONE))
                 .ifPresent(version -> acknowledged.add(path));

@@ -51,6 +51,9 @@ final class Simulation {
         for (int i = 0; i < world.scenario.coordinators(); i++) {
             world.network.start("coordinator" + i);
         }
+        if (oldTables != null) {
+            world.network.start(OldTables.ADDRESS);
+        }
         Machine inspector = new Machine(world, "inspector");
         String id = world.network
                 .request(inspector, ledger -> ledger.create(TableFixture.NAME, world.scenario.table())

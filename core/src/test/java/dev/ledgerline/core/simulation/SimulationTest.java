@@ -39,7 +39,12 @@ class SimulationTest {
                     .containsKeys("VERSION_EXPIRED", "merge committed", "task leased", "data file deleted")
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
-                    .containsKeys("marker lost", "outsider served", "removed folder", "migrated table");
+                    .containsKeys(
+                            "marker lost",
+                            "outsider served",
+                            "removed folder",
+                            "drop without a seal",
+                            "migrated table");
             assertThat(List.of("overlapping slot", "void slot", "fence among a rival's", "fence behind a won slot"))
                     .allSatisfy(event -> assertThat(counts.get(event)).as(event).isGreaterThan(10));
             assertThat(Generations.Kind.values())

@@ -149,6 +149,30 @@ class NameRacesTest {
     }
 
     @Test
+    void aFirstCreateIsNotDamagedByTheRemovalOfItsRivalsFolder() {
+        atEveryStep((fork, meanwhile) -> {
+            Node paused = fork.start();
+            meanwhile.accept(
+                    paused,
+                    () -> outcomeOf(() -> {
+                        fork.start().ledger.create("new", Cluster.DEFINITION).drop();
+                        removeFolder(fork, "new");
+                        return true;
+                    }));
+
+            Object outcome = outcomeOf(
+                    () -> paused.ledger.create("new", Cluster.DEFINITION).id());
+
+            Ledger later = fork.start().ledger;
+            if (later.tables().contains("new")) {
+                assertThat(outcome).isEqualTo(later.table("new").id());
+            } else {
+                assertThat(outcome).isIn(ErrorCode.BUSY, ErrorCode.OUTCOME_UNKNOWN);
+            }
+        });
+    }
+
+    @Test
     void aFirstCreateThatHasOnlyBegunIsNotTakenForATableOfAnOldFormat() {
         atEveryStep((fork, meanwhile) -> {
             Node paused = fork.start();
@@ -207,6 +231,9 @@ class NameRacesTest {
         assertRefused(ErrorCode.CORRUPT, () -> node.send(Edit.add("a", 1), CommitOptions.NONE));
         assertRefused(ErrorCode.CONFLICT, () -> create(node, null)).hasMessageContaining("drop it");
         assertRefused(ErrorCode.CORRUPT, () -> node.table().drop(null, 4L));
+        assertRefused(
+                ErrorCode.NOT_FOUND,
+                () -> node.ledger.table(NAME, "an earlier one").describe(At.newest()));
         assertThat(cluster.objects("")).isEmpty();
 
         drop(node, "key");
