@@ -1,6 +1,6 @@
 # After a set-back, versions whose files vacuum took are still planned
 
-Fixed for older versions, and for points in time from format 3 on. Broke R5.
+Fixed for points in time from format 3 on. Broke R5.
 
 **Found by** the independent test of the operator's tools.
 
@@ -9,8 +9,8 @@ Fixed for older versions, and for points in time from format 3 on. Broke R5.
 **Cause.** The log that was set back is the same as one in which vacuum never ran. Only the files' absence tells them apart, and plans do not look at files.
 
 **Fix.** In a versioned bucket the sequencer keeps witnesses, `unvacuumed/<version>`: one from its first takeover, and one for each round of cleanup that follows a commit. Before vacuum deletes files, it deletes the witnesses of the versions
-that it gives up. A set-back does not bring those back, so versions before the oldest witness answer `version_expired`. That can include up to ten minutes of versions whose files are all there. It costs one listing when a coordinator first
-reads an older version, and one in each takeover. If vacuum has passed the point itself, the newest version can lack files too; `recover` and `verify --data` find that.
+that it gives up. A set-back does not bring those back, so versions before the oldest witness answer `version_expired`. That can include up to ten minutes of versions whose files are all there. It costs one listing beside
+the loading of a table, and one in each takeover. If no witness is left, the newest version can lack files too, so loading looks for them, or above 10,000 answers `corrupt` and names `recover`.
 
 **Before that.** `verify --data`, the last step of a restore from a backup, walks the retained commits from the newest back and looks for each file that they removed (`OlderFiles`).
 It names the newest version that lacks one, and the retention that makes it expire. The status stays 0, or it would be 1 for a whole retention after a lost file's entry was rightly removed.

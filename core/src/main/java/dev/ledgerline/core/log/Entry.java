@@ -22,7 +22,7 @@ public sealed interface Entry {
     /**
      * A coordinator is becoming the sequencer. Its slot is never deleted, so that its predecessor always runs into it.
      *
-     * @param marked whether the term has a marker, by which reads can take the sequencer's word for the end of the log
+     * @param marked whether reads may take the sequencer's word for the end of the log, without a probe, while its marker exists
      * @param wide whether this term or an earlier one may have several slots in flight, so that a takeover fences as many
      * @param format the newest format that its process reads, or 0 if that is format 1
      */

@@ -7,7 +7,6 @@ import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells what vacuum has taken from a versioned bucket that has been set back since. That takes the claim out of the log and
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * is never ahead of what the log says, unless the bucket has been set back. Thread-safe.
  */
 public final class VacuumWitnesses {
-    private static final String FOLDER = "unvacuumed/";
+    public static final String FOLDER = "unvacuumed/";
 
     /** Shows that the table has had a witness. It is listed first, and never deleted. */
     private static final String BEGUN = FOLDER + "-begun";
@@ -26,21 +25,31 @@ public final class VacuumWitnesses {
     private static final int LISTED = 8;
 
     private final Store store;
-    private volatile @Nullable Long oldest;
+    private volatile List<String> firstNames = List.of();
+    private volatile long oldestVersion;
 
     public VacuumWitnesses(Store logFolder) {
         this.store = logFolder;
     }
 
-    /** Vacuum may have taken files of earlier versions. Read once, since the log tells of every later vacuum. */
-    long oldestVersion(TableState head) {
-        Long known = oldest;
-        if (known == null) {
-            List<String> names = store.keepsVersions() ? store.list(FOLDER, "", LISTED) : List.of();
-            known = names.contains(BEGUN) ? firstOf(names).orElse(head.version()) : 0;
-            oldest = known;
-        }
-        return known;
+    /** For loading the table. The log tells of every later vacuum. */
+    public void read() {
+        firstNames = store.keepsVersions() ? store.list(FOLDER, "", LISTED) : List.of();
+    }
+
+    /** Follows {@link #read}, with the state that was loaded meanwhile. */
+    public void noteLoaded(TableState loaded) {
+        oldestVersion = firstNames.contains(BEGUN) ? firstOf(firstNames).orElse(loaded.version()) : 0;
+    }
+
+    /** Whether vacuum may even have passed the newest version. */
+    public boolean areAllGone() {
+        return firstNames.contains(BEGUN) && firstOf(firstNames).isEmpty();
+    }
+
+    /** Vacuum may have taken files of earlier versions. */
+    long oldestVersion() {
+        return oldestVersion;
     }
 
     /** For a takeover, so that there is a witness before the term's first commit. */

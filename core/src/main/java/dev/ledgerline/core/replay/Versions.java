@@ -100,11 +100,11 @@ public final class Versions {
     }
 
     private void requireUnvacuumed(TableState head, long version) {
-        if (version < head.version() && version < witnesses.oldestVersion(head)) {
+        if (version < head.version() && version < witnesses.oldestVersion()) {
             throw new LedgerlineException(
                     ErrorCode.VERSION_EXPIRED,
                     "Vacuum may have deleted files of version " + version
-                            + " before the bucket was set back. Read version " + witnesses.oldestVersion(head)
+                            + " before the bucket was set back. Read version " + witnesses.oldestVersion()
                             + " or a newer one.");
         }
     }

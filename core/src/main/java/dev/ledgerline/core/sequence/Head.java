@@ -63,7 +63,7 @@ public final class Head {
         }
     }
 
-    Head(Storage storage, Log log, History history, Leadership leadership) {
+    Head(Storage storage, Log log, History history, Leadership leadership, SetBackCheck setBack) {
         this.storage = storage;
         this.platform = storage.platform();
         this.log = log;
@@ -72,7 +72,7 @@ public final class Head {
         this.check = new LogCheck(storage, log, history);
         this.audit = new Audit(log, history, check);
         this.marker = new Marker(log, platform, this::isSameLogAnd);
-        this.reader = new TailReader(storage, log, history, leadership, check, marker);
+        this.reader = new TailReader(storage, log, history, leadership, check, marker, setBack);
         this.watermark = new HighWatermark(
                 log, platform, marker, leadership, lastSlot::get, found -> sequencersWord.applyAsLong(found));
         this.probes = new Combiner<>(platform, this::runProbe);

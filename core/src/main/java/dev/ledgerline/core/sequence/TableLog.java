@@ -45,9 +45,10 @@ public record TableLog(
         Roots roots = new Roots(storage, log);
         History history = new History(storage, log, roots);
         Leadership leadership = new Leadership();
-        Head head = new Head(storage, log, history, leadership);
         Versions versions = new Versions(
                 log, roots, new StoreDates(storage.store()), new RetentionClock(storage.store(), resources.clock()));
+        SetBackCheck setBack = new SetBackCheck(storage, binding.placement().folder(root), versions.witnesses());
+        Head head = new Head(storage, log, history, leadership, setBack);
         return new TableLog(
                 binding.name(),
                 storage,

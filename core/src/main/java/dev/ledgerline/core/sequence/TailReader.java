@@ -41,6 +41,7 @@ final class TailReader {
     private final Leadership leadership;
     private final LogCheck check;
     private final Marker marker;
+    private final SetBackCheck setBack;
     private final Platform platform;
     private final Lock returning;
     private final AtomicReference<Growth> lastGrowth = new AtomicReference<>(new Growth(-1, 0));
@@ -52,7 +53,15 @@ final class TailReader {
     /** When a reading first ended at a slot. */
     private record Growth(long slot, long nanos) {}
 
-    TailReader(Storage storage, Log log, History history, Leadership leadership, LogCheck check, Marker marker) {
+    TailReader(
+            Storage storage,
+            Log log,
+            History history,
+            Leadership leadership,
+            LogCheck check,
+            Marker marker,
+            SetBackCheck setBack) {
+        this.setBack = setBack;
         this.storage = storage;
         this.log = log;
         this.history = history;
@@ -104,8 +113,13 @@ final class TailReader {
 
     private TableState load(TableState blank) {
         AtomicReference<TableState> end = new AtomicReference<>(blank);
-        readInForce(() -> end.set(newest(blank)), check::heedNotices);
-        return Objects.requireNonNull(end.get());
+        readInForce(() -> end.set(newest(blank)), () -> check.together(check::heedNotices, setBack.witnesses()::read));
+        TableState loaded = Objects.requireNonNull(end.get());
+        // A copy that no record names is read for a recovery, which looks for the files itself.
+        if (log.binding().record() != null) {
+            setBack.require(loaded);
+        }
+        return loaded;
     }
 
     /** A root whose slot the log lacks may have landed late, in a log that was put back meanwhile. */

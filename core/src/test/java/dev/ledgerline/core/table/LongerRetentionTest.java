@@ -92,6 +92,22 @@ class LongerRetentionTest {
         }
     }
 
+    @Test
+    void aPointWhoseOwnFilesVacuumTookStopsTheTable() {
+        Cluster.Node writer = inVersionedBucket();
+        writer.append(2);
+        MemoryStore point = cluster.store.objects().copy();
+        writer.commit(Edit.remove("file-1"));
+        cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));
+        writer.table().vacuum().run(false, path -> {});
+
+        Cluster.Node restored = setBackTo(point);
+
+        assertRefused(ErrorCode.CORRUPT, restored::version).hasMessageContainingAll("file-1", "recover");
+        cluster.store.create(cluster.dataFile("file-1"));
+        assertThat(restored.files(At.newest())).containsOnlyKeys("file-1", "file-2");
+    }
+
     private Cluster.Node inVersionedBucket() {
         cluster.store.keepVersions();
         Cluster.Node writer = cluster.startRemote("a");
