@@ -104,7 +104,7 @@ class LostSlotsSimulationTest {
             pause(1500);
             MemoryStore backup = bench.store.durableObjects();
             pause(1500);
-            Loss loss = Loss.values()[bench.random.nextInt(Loss.values().length)];
+            Loss loss = List.of(Loss.values()).get(bench.random.nextInt(Loss.values().length));
             inflict(loss, backup);
             pause(2000);
             isLoaded = false;
