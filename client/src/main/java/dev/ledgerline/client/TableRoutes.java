@@ -104,7 +104,7 @@ record TableRoutes(
                     throw refusal;
                 } else if (renewals == MAX_RENEWALS) {
                     throw LedgerlineException.busy("The table forgets keys faster than this write can be sent."
-                            + " Nothing was written. Split it, or give the table a longer keyRetention.");
+                            + " Nothing was written. Split it, so that each part is sent within the keyRetention.");
                 }
             }
         }
