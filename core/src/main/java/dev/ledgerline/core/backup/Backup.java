@@ -71,6 +71,8 @@ public final class Backup {
         Store table = copier.open(pin.location());
         try (StoredLog log = new StoredLog(table, pin.incarnation(), resources)) {
             if (!log.isThere()) {
+                // The coordinators know if the table has ended or its folder is gone.
+                requirePin.run();
                 throw LedgerlineException.badRequest("The coordinators keep the table in " + pin.location()
                         + ", but this machine does not see it there. Run the command where it does.");
             }

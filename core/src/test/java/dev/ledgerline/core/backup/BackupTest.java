@@ -15,6 +15,7 @@ import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.table.TablePins;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -297,6 +298,19 @@ class BackupTest {
         assertThatThrownBy(dying::backup).isInstanceOf(SimulatedCrash.class);
 
         assertRefused(ErrorCode.CORRUPT, node::backup).hasMessageContaining("No backup was made");
+    }
+
+    @Test
+    void aTableThatIsDroppedAndRemovedAfterThePinIsNotBlamedOnThisMachine() {
+        PinInfo pin = node.append("a").table().pins().pin("p");
+        TablePins pins = node.table().pins();
+        site.start().table().drop();
+        site.remove("served/t/");
+
+        Backup backup = new Backup(node.store.under("backups/t"), node.copier(), Site.PLAIN);
+        assertThatThrownBy(() -> backup.run(pin, () -> pins.renew("p")))
+                .isInstanceOf(LedgerlineException.class)
+                .hasMessageNotContaining("this machine");
     }
 
     @Test

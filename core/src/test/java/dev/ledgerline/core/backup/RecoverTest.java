@@ -284,7 +284,7 @@ class RecoverTest {
                 .recover(REPLACE)
                 .table()
                 .version();
-        assertThat(version).isGreaterThan(loss.equals("removed") ? BACKED_UP : HIGHEST);
+        assertThat(version).isGreaterThan(HIGHEST);
         assertThat(node.contents()).isEqualTo(backedUp);
         assertThat(site.start().append("i").contents()).containsAllEntriesOf(backedUp);
     }

@@ -259,7 +259,7 @@ final class Site implements AutoCloseable {
             return new Recoveries(ledger, NAME);
         }
 
-        private Copier copier() {
+        Copier copier() {
             return new Copier(location -> store.under(relative(location)), resources.resources(), check, Meter.NONE);
         }
     }
