@@ -68,6 +68,15 @@ public final class Catalog {
         return placement;
     }
 
+    /** What the object of the catalog holds whose name ends like this. */
+    public static Class<?> contentOf(String objectName) {
+        String last = objectName.substring(objectName.lastIndexOf('/') + 1);
+        if (NUMBER.matcher(last).matches()) {
+            return CatalogRecord.class;
+        }
+        return MARK.equals(FOLDER + last) ? Mark.class : Decisions.Decision.class;
+    }
+
     public static boolean isName(String name) {
         return TABLE_NAME.matcher(name).matches();
     }

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.verify;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Printout;
@@ -50,10 +51,10 @@ public final class Inspector {
             throw new CorruptException(name, "it does not begin as Ledgerline's objects do");
         }
         lines.accept(kind + ", " + bytes.length + " bytes");
-        Printout.json(kind.open(name, bytes, contentOf(kind))).lines().forEach(lines);
+        Printout.json(kind.open(name, bytes, contentOf(kind, name))).lines().forEach(lines);
     }
 
-    private static Class<?> contentOf(Envelope kind) {
+    private static Class<?> contentOf(Envelope kind, String name) {
         return switch (kind) {
             case SLOT -> Slot.class;
             case ROOT -> TableState.class;
@@ -62,7 +63,8 @@ public final class Inspector {
             case MERGE_PLAN -> MergePlan.class;
             case TASK_RESULT -> Change.class;
             case COMPACTION -> Snapshot.class;
-            case CATALOG, USE, WITNESS, BACKUP, COPY_INDEX, INTENT, PREPARED, MESSAGE -> Object.class;
+            case CATALOG -> Catalog.contentOf(name);
+            case USE, WITNESS, BACKUP, COPY_INDEX, INTENT, PREPARED, MESSAGE -> Object.class;
         };
     }
 }

@@ -54,7 +54,7 @@ class StoredTablesTest {
         List<String> printed = new ArrayList<>();
         store.names().forEach(name -> Inspector.describe(store, name, 0, printed::add));
         assertThat(String.join(" ", store.names()))
-                .contains("/checkpoints/", "/floor/", ".manifest", ".dead", ".plan", ".result-0");
+                .contains("_catalog/t/", "/checkpoints/", "/floor/", ".manifest", ".dead", ".plan", ".result-0");
         assertThat(String.join(" ", printed))
                 .contains("FilesRewritten", "RecordsRewritten", "KeysSaved", "CleanupAnnounced", "Claimed", "Resigned");
         assertEveryVersion(store);
