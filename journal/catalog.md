@@ -70,7 +70,8 @@ old place of slot 0, which it refuses with "Upgrade Ledgerline".
 
 The plan was to look for the files only of commits without a table id. But the Java client fetches the newest id by itself, and sends
 a refused append again under it. So the id proves nothing about the location. A commit with an id has its first file looked for, and one
-without has up to 1,000. That is one `stat` or HEAD before each commit, only for names that have moved.
+without has up to 1,000. That is one `stat` or HEAD before each commit, only for names that have moved. The first version made that
+check before it looked at the key, and so refused the repeat of a commit that had landed and whose file was gone since. The outside check found it.
 
 ### A lost record
 

@@ -142,7 +142,7 @@ final class Commits {
 
     private Pending<CommitResult> send(TableState state, CommitRequest commit) {
         Change change = commit.change();
-        misplaced.requireNone(change, pin.isGiven());
+        requirePlaced(commit);
         IndexAhead.ahead(storage, planner, state, change.adds());
         boolean isSmall = change.addCount() + change.removeCount() <= URGENT_ACTIONS;
         try (Cores.Urgent unused = isSmall ? storage.resources().cores().urgent() : null) {
@@ -150,6 +150,24 @@ final class Commits {
                     .map(answer -> new CommitResult(answer.number(), answer.skipped()))
                     .recovering(LedgerlineException.class, e -> unlessRepeated(commit, e));
         }
+    }
+
+    /** A repeat gets its first answer, wherever its files lie by now. A recovered table has the keys of its backup. */
+    private void requirePlaced(CommitRequest commit) {
+        try {
+            misplaced.requireNone(commit.change(), pin.isGiven());
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.BAD_REQUEST || !isRepeat(commit.options(), table.current())) {
+                throw e;
+            }
+        }
+    }
+
+    /** By its key, or by its epoch. */
+    private boolean isRepeat(CommitOptions options, TableState head) {
+        Long last = options.app() == null ? null : head.epochNumbers().get(options.app());
+        Long epoch = options.epoch();
+        return (last != null && epoch != null && epoch <= last) || repeats.find(head, options) != null;
     }
 
     /** The sequencer takes a repeat for other actions if it was read by more columns than the first copy. */

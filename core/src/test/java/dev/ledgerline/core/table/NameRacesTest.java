@@ -282,6 +282,21 @@ class NameRacesTest {
     }
 
     @Test
+    void theRepeatOfACommitThatHasLandedIsAnsweredWhereverItsFilesLie() {
+        Node node = cluster.start();
+        drop(node, null);
+        create(node, null);
+        CommitOptions keyed = CommitOptions.NONE.withIdempotencyKey("key");
+        long version = node.send(Edit.add("a", 1), keyed.withEpoch("app", 1));
+        cluster.store.objects().create("t/a", ByteBuffer.allocate(1));
+
+        assertThat(cluster.start().send(Edit.add("a", 1), keyed)).isEqualTo(version);
+        assertThat(node.send(Edit.add("a", 1), CommitOptions.NONE.withEpoch("app", 1)))
+                .isEqualTo(version);
+        assertRefused(ErrorCode.BAD_REQUEST, () -> node.send(Edit.add("a", 1), CommitOptions.NONE));
+    }
+
+    @Test
     void readersSeeTheOldTableOrItsReplacementWhereverTheReplacerDies() {
         cluster.start().append(2);
         atEveryStep((fork, meanwhile) -> {
