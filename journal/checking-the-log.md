@@ -50,6 +50,7 @@ A follower that finds the next slot absent must tell the end from a hole of any 
 | Folders of 64 slots | Changes every slot's name |
 
 So the follower asks the sequencer for its last slot, as on S3, and lists only if it has no answer in 50 ms or the marker is gone. That also brings the slots, which it need not sync.
+At first a follower that had missed an answer asked again four times a second. Behind the outside check's proxy, on an overloaded machine, that run had 11,000 abandoned connections. It now waits 10 s.
 
 ## Stopping
 

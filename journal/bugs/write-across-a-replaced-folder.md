@@ -13,7 +13,7 @@ at all files only if a note is gone.
 **Tried and failed.** The folder's inode and the date of slot 0 showed a backup that was renamed in, but neither `rsync --delete` nor a bucket.
 
 A look at the files had been tried before, and taken out: vacuum rightly takes the files of a commit that landed and was packed while its reply was lost, and the look then
-turns a sure success into `outcome_unknown`. That takes a retention shorter than the writer's retries, and the answer is still true. Excusing an absent file whose note is still
+turns a sure success into `outcome_unknown`. That takes a retention shorter than the writer's retries, and the answer is still true. So it is for a writer that is a day overdue and loses a reply, which used to get a sure `conflict`. Excusing an absent file whose note is still
 there would mend it, but would confirm a write across a backup that was taken between the note and the file.
 
 **Cost.** On S3, one round of HEADs before the commit and one after.

@@ -26,6 +26,9 @@ public final class Feed {
     /** In a directory the answer only spares a listing. */
     private static final Duration LOCAL_PATIENCE = Duration.ofMillis(50);
 
+    /** A question that is given up so soon stays on its connection, so frequent ones would pile up at a slow sequencer. */
+    private static final Duration LOCAL_RETRIES_APART = Duration.ofSeconds(10);
+
     private final TableLog table;
     private final Head head;
     private final StoreProof proof;
@@ -37,6 +40,7 @@ public final class Feed {
     private volatile Entry.@Nullable Fence missed;
 
     private volatile Entry.@Nullable Fence askedBefore;
+    private volatile long askedNanos;
 
     /** Reaches {@link #answer} in another process. */
     public interface Line {
@@ -99,7 +103,11 @@ public final class Feed {
     public void retry() {
         TableState known = head.peek();
         Entry.Fence sequencer = known.sequencer();
-        if (sequencer != null && sequencer.equals(missed) && !head.marker().isGone(sequencer)) {
+        boolean isDue = isRemote() || nanoTime() - askedNanos >= LOCAL_RETRIES_APART.toNanos();
+        if (isDue
+                && sequencer != null
+                && sequencer.equals(missed)
+                && !head.marker().isGone(sequencer)) {
             ask(known);
         }
     }
@@ -137,9 +145,18 @@ public final class Feed {
         byte[] answer = answerOf(sequencer, known.slot());
         long last = answer.length == 0 ? -1 : follow(sequencer, answer);
         // The first question also proves the store and opens a connection, often in two cold processes.
-        missed = last < 0 && sequencer.equals(askedBefore) ? sequencer : null;
+        missed = last < 0 && (!isRemote() || sequencer.equals(askedBefore)) ? sequencer : null;
         askedBefore = sequencer;
+        askedNanos = nanoTime();
         return last;
+    }
+
+    private boolean isRemote() {
+        return table.storage().store().isRemote();
+    }
+
+    private long nanoTime() {
+        return table.storage().platform().nanoTime();
     }
 
     private byte[] answerOf(Entry.Fence sequencer, long after) {
@@ -148,7 +165,7 @@ public final class Feed {
             return line.ask(
                     sequencer.address(),
                     () -> new Question(term, after, proof.present(term)),
-                    table.storage().store().isRemote() ? PATIENCE : LOCAL_PATIENCE);
+                    isRemote() ? PATIENCE : LOCAL_PATIENCE);
         } catch (StoreException e) {
             // A store that takes no write can still be probed.
             return new byte[0];
