@@ -12,7 +12,7 @@ final class ExitCodes {
 
     static final String HELP = """
             Exit status: 0 done, 1 failed, 2 bad usage or input, 3 not found or expired, 4 conflict,
-            5 try again later, 6 outcome unknown, 7 token refused.
+            5 try again later, 6 outcome unknown, 7 access refused.
             """;
 
     private ExitCodes() {}

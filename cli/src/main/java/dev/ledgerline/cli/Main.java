@@ -1,8 +1,10 @@
 package dev.ledgerline.cli;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.command.Launcher;
 import dev.ledgerline.command.StandardOutput;
+import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -77,9 +79,9 @@ public final class Main {
                 ? failure.getCause()
                 : failure;
         if (cause instanceof LedgerlineException refusal) {
-            System.err.println(
-                    "ledgerline: " + refusal.detail() + " (" + refusal.code().wireName() + ")");
-            return ExitCodes.of(refusal.code());
+            ErrorCode code = StoreException.localCodeOf(refusal);
+            System.err.println("ledgerline: " + refusal.detail() + " (" + code.wireName() + ")");
+            return ExitCodes.of(code);
         }
         if (cause instanceof StandardOutput.ReaderGone) {
             return ExitCodes.READER_GONE;

@@ -14,6 +14,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ final class Attempts {
     private final long deadlineNanos;
     private long bytes;
     private boolean isFileTransfer;
+    private Runnable beforeEach = () -> {};
+    private Runnable whenThrottled = () -> {};
+    private int slowDowns;
     private int failures;
     private int timeouts;
     private int throttled;
@@ -69,6 +73,13 @@ final class Attempts {
         this.bytes = bytes;
         this.platform = platform;
         this.deadlineNanos = platform.nanoTime() + IoClass.current().deadline().toNanos();
+    }
+
+    /** For a write. Each attempt waits until the keys that it deletes are affordable, and throttling cuts the budget. */
+    Attempts within(DeleteBudget budget, IntSupplier deletedKeys) {
+        beforeEach = () -> budget.await(deletedKeys.getAsInt());
+        whenThrottled = budget::throttled;
+        return this;
     }
 
     /**
@@ -103,6 +114,7 @@ final class Attempts {
             @Nullable ToLongFunction<AwsRequestOverrideConfiguration> question) {
         ToLongFunction<AwsRequestOverrideConfiguration> unasked = question;
         while (true) {
+            beforeEach.run();
             ToLongFunction<AwsRequestOverrideConfiguration> due = timeouts > 0 ? unasked : null;
             long carried = due == null ? bytes : 0;
             Duration timeout = Duration.ofMillis((FIRST_TIMEOUT_MILLIS + carried / BYTES_PER_MILLI) << timeouts);
@@ -144,6 +156,23 @@ final class Attempts {
         return failures + throttled + deadConnections > 0;
     }
 
+    /** Whether an earlier attempt may yet take effect. */
+    boolean mayLandLate() {
+        return failures + throttled + deadConnections > slowDowns;
+    }
+
+    /** S3's own word that it has turned a request away. Any other 503 may be a proxy's, which has passed it on. */
+    static boolean isSlowDown(RuntimeException failure) {
+        return failure instanceof S3Exception refusal && Bucket.hasCode(refusal, "SlowDown");
+    }
+
+    private static boolean isThrottling(RuntimeException failure) {
+        return failure instanceof S3Exception refusal
+                && (refusal.statusCode() == 503
+                        || refusal.isThrottlingException()
+                        || Bucket.hasCode(refusal, "KMS.ThrottlingException"));
+    }
+
     private void prepareRetry(RuntimeException failure, boolean isLate) {
         // The SDK wraps what a body's reader throws, once or twice.
         for (Throwable cause = failure.getCause(); cause != null; cause = cause.getCause()) {
@@ -163,8 +192,11 @@ final class Attempts {
             deadConnections++;
             return;
         }
-        boolean isThrottled = failure instanceof S3Exception refusal
-                && (refusal.statusCode() == 503 || refusal.isThrottlingException());
+        boolean isThrottled = isThrottling(failure);
+        if (isThrottled) {
+            whenThrottled.run();
+        }
+        slowDowns += isSlowDown(failure) ? 1 : 0;
         throttled += isThrottled ? 1 : 0;
         failures += isThrottled ? 0 : 1;
         timeouts += timedOut ? 1 : 0;
@@ -172,7 +204,7 @@ final class Attempts {
                 || failures == MOST_ATTEMPTS
                 || timeouts == MOST_TIMEOUTS
                 || (isThrottled && platform.nanoTime() - deadlineNanos >= 0)) {
-            throw StoreException.failed(action, location, failure);
+            throw Refusals.explain(action, location, failure);
         }
         if (isThrottled || (!timedOut && failures > 1)) {
             backOff(failure, isThrottled ? throttled : failures - 1);
@@ -204,7 +236,7 @@ final class Attempts {
             return (status >= 500 && status != 501 && status != 507)
                     || status == 408
                     || status == 409
-                    || refusal.isThrottlingException()
+                    || isThrottling(refusal)
                     || refusal.isClockSkewException()
                     || Bucket.hasCode(refusal, "RequestTimeout")
                     || Bucket.hasCode(refusal, "IncompleteBody")

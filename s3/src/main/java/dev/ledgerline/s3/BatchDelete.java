@@ -26,10 +26,20 @@ final class BatchDelete {
         this.left = objects.stream().distinct().toList();
     }
 
+    int keysLeft() {
+        return left.size();
+    }
+
     /** Sends the keys that are left, and fails if some are left again. */
     Deleted attempt(Function<List<ObjectIdentifier>, DeleteObjectsResponse> request) {
         unanswered++;
-        DeleteObjectsResponse reply = request.apply(left);
+        DeleteObjectsResponse reply;
+        try {
+            reply = request.apply(left);
+        } catch (S3Exception refusal) {
+            unanswered -= Attempts.isSlowDown(refusal) ? 1 : 0;
+            throw refusal;
+        }
         if (reply.deleted().size() + reply.errors().size() < left.size()) {
             throw SdkClientException.create("The reply to a delete does not tell of every key.");
         }

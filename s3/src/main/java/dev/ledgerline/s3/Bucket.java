@@ -2,6 +2,7 @@ package dev.ledgerline.s3;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
@@ -41,8 +42,11 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /** The requests that Ledgerline sends to S3, each with its retries, and what their answers mean. Thread-safe. */
 final class Bucket {
-    /** The most keys in one page of a listing, or in one delete. */
+    /** The most keys in one page of a listing. */
     static final int MOST_KEYS = 1000;
+
+    /** S3 takes 1,000, but they would use a prefix's writes for over a quarter of a second, at one blow. */
+    static final int MOST_DELETED_KEYS = 250;
 
     private static final long LARGEST_PUT_BYTES = 5_000_000_000L;
     private static final int BYTES_PER_KEY = 400;
@@ -63,9 +67,11 @@ final class Bucket {
     private final S3Client client;
     private final String name;
     private final StagedPut staged;
+    private final DeleteBudget deleteBudget;
     private volatile boolean hasGivenVersion;
 
-    Bucket(S3Client client, String name) {
+    Bucket(S3Client client, String name, Platform platform) {
+        this.deleteBudget = new DeleteBudget(platform);
         this.client = client;
         this.name = name;
         this.staged = new StagedPut(client, name);
@@ -90,12 +96,12 @@ final class Bucket {
      * @param content gives the same bytes every time
      */
     boolean putIfAbsent(String key, long length, Supplier<InputStream> content) {
-        return putIfAbsent(key, length, content, new Attempts("create", location(key), length), false);
+        return putIfAbsent(key, length, content, creating(key, length), false);
     }
 
     /** Like {@link #putIfAbsent}, for one of many data files that may share a slow link. */
     boolean putFile(String key, long length, Supplier<InputStream> content) {
-        Attempts attempts = new Attempts("create", location(key), length);
+        Attempts attempts = creating(key, length);
         // MinIO answers nothing about a key while the upload that was given up still trickles in.
         return attempts.transferFile(
                 creation(key, length, content, attempts, false), timeout -> likelySize(key + ".absent", timeout));
@@ -105,7 +111,7 @@ final class Bucket {
     boolean contend(String key, long length, Supplier<InputStream> content) {
         boolean isStaged = length > Store.ONE_WRITE_BYTES && staged.isNeeded();
         try {
-            return putIfAbsent(key, length, content, new Attempts("create", location(key), length), isStaged);
+            return putIfAbsent(key, length, content, creating(key, length), isStaged);
         } catch (StoreException failure) {
             throw isStaged ? StagedPut.explain(failure) : failure;
         }
@@ -113,11 +119,15 @@ final class Bucket {
 
     /** Fails unless its first attempt creates the object, since one that went unanswered may land at any time. */
     void putOnce(String key, long length, Supplier<InputStream> content) {
-        Attempts attempts = new Attempts("create", location(key), length);
+        Attempts attempts = creating(key, length);
         if (!putIfAbsent(key, length, content, attempts, false) || attempts.isRetry()) {
             throw new StoreException(
                     "Could not create " + location(key) + " at the first attempt. Try again with a new name.");
         }
+    }
+
+    private Attempts creating(String key, long length) {
+        return new Attempts("create", location(key), length).within(deleteBudget, () -> 0);
     }
 
     private boolean putIfAbsent(
@@ -272,7 +282,7 @@ final class Bucket {
     }
 
     Deleted delete(ObjectIdentifier object) {
-        Attempts attempts = new Attempts("delete", location(object.key()), 0);
+        Attempts attempts = new Attempts("delete", location(object.key()), 0).within(deleteBudget, () -> 1);
         boolean marked = attempts.run(timeout -> {
             try {
                 return Boolean.TRUE.equals(client.deleteObject(delete -> delete.bucket(name)
@@ -287,14 +297,15 @@ final class Bucket {
                 throw refusal;
             }
         });
-        return new Deleted(marked, !attempts.isRetry());
+        return new Deleted(marked, !attempts.mayLandLate());
     }
 
-    /** Like {@link #delete}, for up to {@link #MOST_KEYS} keys without control characters. */
+    /** Like {@link #delete}, for up to {@link #MOST_DELETED_KEYS} keys without control characters. */
     Deleted deleteAll(List<ObjectIdentifier> objects) {
         BatchDelete batch = new BatchDelete(objects);
         // Deleting takes a server far longer than sending the keys does.
-        Attempts attempts = new Attempts("delete from", location(), 10L * objects.size() * BYTES_PER_KEY);
+        Attempts attempts = new Attempts("delete from", location(), 10L * objects.size() * BYTES_PER_KEY)
+                .within(deleteBudget, batch::keysLeft);
         return attempts.run(timeout -> batch.attempt(left -> client.deleteObjects(
                 delete -> delete.bucket(name).delete(what -> what.objects(left)).overrideConfiguration(timeout))));
     }

@@ -215,8 +215,9 @@ final class Deletions {
                 batch.add(object);
             }
         }
-        for (int from = 0; from < batch.size(); from += Bucket.MOST_KEYS) {
-            all = all.and(bucket.deleteAll(batch.subList(from, Math.min(batch.size(), from + Bucket.MOST_KEYS))));
+        for (int from = 0; from < batch.size(); from += Bucket.MOST_DELETED_KEYS) {
+            int to = Math.min(batch.size(), from + Bucket.MOST_DELETED_KEYS);
+            all = all.and(bucket.deleteAll(batch.subList(from, to)));
         }
         return all;
     }

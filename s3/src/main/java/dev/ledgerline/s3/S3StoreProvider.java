@@ -1,6 +1,7 @@
 package dev.ledgerline.s3;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreProvider;
 import java.util.regex.Matcher;
@@ -31,7 +32,7 @@ public final class S3StoreProvider implements StoreProvider {
             throw LedgerlineException.badRequest("'" + bucket
                     + "' is a directory bucket, which does not list objects in order. Use a general purpose bucket.");
         }
-        Store whole = new S3Store(new Bucket(client, bucket));
+        Store whole = new S3Store(new Bucket(client, bucket, Platform.system()));
         String prefix = parts.group(2);
         return prefix == null || prefix.isEmpty() ? whole : whole.under(prefix);
     }

@@ -3,6 +3,7 @@ package dev.ledgerline.core.store;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.io.NoAnswerException;
+import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,20 +16,59 @@ public final class StoreException extends LedgerlineException {
     private static final Pattern FULL =
             Pattern.compile("(?i)no space left|quota ?exceeded|StorageFull|Status Code: 507|exceeded.{0,20}quota");
 
+    private static final Pattern UNWRITABLE = Pattern.compile("Operation not permitted|Read-only file system");
+
+    private final ErrorCode localCode;
+
     public StoreException(String detail) {
         this(detail, null);
     }
 
     public StoreException(String detail, @Nullable Throwable cause) {
+        this(detail, cause, ErrorCode.BUSY);
+    }
+
+    private StoreException(String detail, @Nullable Throwable cause, ErrorCode localCode) {
         super(ErrorCode.BUSY, detail, cause);
+        this.localCode = localCode;
     }
 
     /** For a failed {@code action}, such as "read" or "create". */
     public static StoreException failed(String action, String location, Throwable cause) {
+        if (cause instanceof AccessDeniedException
+                || (cause instanceof IOException
+                        && UNWRITABLE.matcher(cause.toString()).find())) {
+            return lasting(
+                    action,
+                    location,
+                    cause,
+                    ErrorCode.FORBIDDEN,
+                    "Give this process's user the right to do so, on a writable mount.");
+        }
         return new StoreException(
                 "Could not %s %s (%s). Check that the store is reachable, writable and has free space, then try again."
                         .formatted(action, location, cause),
                 cause);
+    }
+
+    /** For a refusal that this process would meet again, until someone follows the {@code remedy}. */
+    public static StoreException lasting(
+            String action, String location, Throwable cause, ErrorCode localCode, String remedy) {
+        return new StoreException(
+                "Could not %s %s (%s). %s".formatted(action, location, cause, remedy), cause, localCode);
+    }
+
+    /**
+     * What a failure means to the one who started this process. A lasting refusal stays {@code busy} for a coordinator's
+     * clients, whose own rights are in order, and whom another coordinator may serve.
+     */
+    public static ErrorCode localCodeOf(LedgerlineException failure) {
+        for (Throwable cause = failure; failure.code() == ErrorCode.BUSY && cause != null; cause = cause.getCause()) {
+            if (cause instanceof StoreException ofStore && ofStore.localCode != ErrorCode.BUSY) {
+                return ofStore.localCode;
+            }
+        }
+        return failure.code();
     }
 
     /** For an upload, whose name was meant to be unique. */
