@@ -14,6 +14,7 @@ import dev.ledgerline.check.process.ReportedUsage;
 import dev.ledgerline.check.process.RollingUpgrade;
 import dev.ledgerline.check.process.Saboteur;
 import dev.ledgerline.check.process.SavedBitmaps;
+import dev.ledgerline.check.recovery.RecoveryLoad;
 import dev.ledgerline.check.rows.RowLoad;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,9 +64,14 @@ final class LocalCommand implements Callable<Integer> {
                     ? new RollingUpgrade(cluster, TABLE, recorder, load.seed() % 2 == 0)
                     : new Saboteur(cluster, TABLE, load.timeToCompact(), recorder, new Random(load.seed()));
             RowLoad rows = new RowLoad(cluster, recorder, new Random(load.seed()));
-            try {
+            try (RecoveryLoad recoveries = new RecoveryLoad(cluster, recorder, new Random(load.seed()))) {
+                // An older release may lack the commands.
+                if (!options.upgrades()) {
+                    recoveries.start();
+                }
                 rows.fill(load.retention());
-                new Load(load, target, recorder).run(rows.during(trouble));
+                new Load(load, target, recorder).run(rows.during(recoveries.until(trouble)));
+                recoveries.finish();
             } finally {
                 sampling.stop();
             }

@@ -29,7 +29,13 @@ import java.util.List;
     @JsonSubTypes.Type(Event.Backdated.class),
     @JsonSubTypes.Type(Event.Write.class),
     @JsonSubTypes.Type(Event.Delivery.class),
-    @JsonSubTypes.Type(Event.TableVersion.class)
+    @JsonSubTypes.Type(Event.TableVersion.class),
+    @JsonSubTypes.Type(Event.Offer.class),
+    @JsonSubTypes.Type(Event.Exchange.class),
+    @JsonSubTypes.Type(Event.Landed.class),
+    @JsonSubTypes.Type(Event.FileRead.class),
+    @JsonSubTypes.Type(Event.Removal.class),
+    @JsonSubTypes.Type(Event.Run.class)
 })
 public sealed interface Event {
     record Setup(long time, long retentionMicros) implements Event {}
@@ -125,6 +131,65 @@ public sealed interface Event {
 
     /** A version of one of the tables that had that name, and the id of the write that the log attributes it to. */
     record TableVersion(String table, long version, String write, Actions actions) implements Event {}
+
+    /**
+     * A commit to the table that is backed up and recovered. It adds one file, which is known by the same serial.
+     *
+     * @param table the id of the table in whose folder the file lies; empty if a command writes it
+     * @param removes the serial of the file that it removes, or {@link Question#NONE}
+     * @param checksum of the file's bytes; {@link Question#NONE} if a command writes it
+     */
+    record Offer(long serial, long time, String table, long removes, long checksum) implements Event {
+        /** Short, so that vacuum races with every backup. */
+        public static final Duration RETENTION = Duration.ofSeconds(3);
+    }
+
+    /**
+     * One exchange about that table's name. The subject of a commit is its serial.
+     *
+     * @param named the id that the request states, or empty
+     * @param table the id that a successful reply states, or empty
+     * @param location the folder that a description states, or empty
+     * @param files the serials in a plan
+     */
+    record Exchange(Call call, String named, String table, String location, List<Long> files) implements Event {}
+
+    /** A version of one of those tables, as the change feed gave it. */
+    record Landed(String table, long version, long serial) implements Event {}
+
+    /** What the store held for a file of a plan. The checksum of a missing one is {@link Question#NONE}. */
+    record FileRead(long time, String table, long serial, long checksum) implements Event {}
+
+    /** The removal of a table's folder by hand. At some moment before its end, nothing was left. */
+    record Removal(long start, long end, String table) implements Event {}
+
+    /**
+     * One run of a command on that name. What it did not print is {@link Question#NONE} or empty.
+     *
+     * @param subject the serial of an append, or the id of the dropped table from whose folder it recovers
+     * @param version the version that it made
+     * @param copied the version that it backed up or recovered
+     * @param location where it put the recovered table
+     */
+    record Run(
+            long start,
+            long end,
+            Job job,
+            String subject,
+            int status,
+            long version,
+            long copied,
+            String location,
+            String said)
+            implements Event {}
+
+    enum Job {
+        APPEND,
+        BACKUP,
+        RECOVER,
+        /** {@code recover --replace}. */
+        REPLACE
+    }
 
     enum Resource {
         MEMORY,

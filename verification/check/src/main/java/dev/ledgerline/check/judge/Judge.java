@@ -34,6 +34,7 @@ public final class Judge {
         }
         new RowRules(history, verdict).check();
         new ReusedNameRules(history, verdict).check();
+        RecoveryRules.checkAll(history, verdict);
         new ServiceRules(run).check();
         return verdict;
     }

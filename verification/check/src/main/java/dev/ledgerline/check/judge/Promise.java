@@ -24,6 +24,12 @@ public enum Promise {
     ROWS_ONCE("A confirmed append, merge or delete of rows took effect once, and a refused one never"),
     EXACT_ROWS("A query at N gives exactly the rows of a replay to N, whatever optimize has packed"),
     ROW_FILES("A Parquet file stays in the store while a retained version needs it"),
+    NAME_HOLDERS("A name has one table at a time, which only a drop or recover --replace ends, and for good"),
+    KEPT_COMMITS(
+            "Across drops, removed folders and recoveries, a confirmed commit is once in the table that has its file"),
+    RECOVERED_ENTRIES("A recovered table has exactly the entries of the newest backup, or of the dropped table"),
+    RECOVERED_FILES("A table that is served, recovered or not, has its data files, byte for byte"),
+    RECOVERED_VERSIONS("A recovered table's versions go on above the old ones, which answer 410"),
     TOKENS("A commit needs a token that allows it"),
     SOUND("No reply is malformed or reports damage or a defect, and verification finds nothing"),
     MEMORY("Peak resident memory stays 3% under --memory"),

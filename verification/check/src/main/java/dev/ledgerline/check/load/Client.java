@@ -16,12 +16,8 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -32,13 +28,11 @@ import java.util.function.BiFunction;
 /** Sends requests for one table to any of the coordinators, and records each exchange. Thread-safe. */
 final class Client {
     private static final String TABLE_ID = "Ledgerline-Table-Id";
-    private static final Duration GIVE_UP = Duration.ofMinutes(2);
     private static final int REPLY_TIMEOUT_SECONDS = 30;
-    private static final int RETRY_PAUSE_MILLIS = 100;
 
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private final ExecutorService attempts = Executors.newCachedThreadPool();
+    private final Attempts attempts;
     private final AtomicLong newestVersion = new AtomicLong();
     private final Set<Long> acknowledged = ConcurrentHashMap.newKeySet();
     private final Target target;
@@ -46,6 +40,7 @@ final class Client {
     private final BiFunction<Call, Reply, Event> asEvent;
 
     Client(Target target, Recorder recorder, BiFunction<Call, Reply, Event> asEvent) {
+        this.attempts = new Attempts(target.coordinators().size());
         this.asEvent = asEvent;
         this.target = target;
         this.recorder = recorder;
@@ -69,8 +64,8 @@ final class Client {
     void createTable(Duration retention) throws InterruptedException {
         Request create = new Request(
                 Question.of(Kind.DESCRIBE), "PUT", "", target.tokens().admin());
-        long deadline = System.nanoTime() + GIVE_UP.toNanos();
-        for (boolean mayExist = false; ; Thread.sleep(RETRY_PAUSE_MILLIS)) {
+        long deadline = System.nanoTime() + Attempts.GIVE_UP.toNanos();
+        for (boolean mayExist = false; ; Thread.sleep(Attempts.RETRY_PAUSE_MILLIS)) {
             Answer answer = exchange(target.coordinator(0), create.withBody(Wire.table(retention)))
                     .answer();
             if (answer.succeeded() || (mayExist && answer.status() == 409)) {
@@ -87,27 +82,11 @@ final class Client {
         return untilSettled(request, anyCoordinator());
     }
 
-    /** Moves on to the next coordinator after a failure or a silence, and takes the first settled reply of any. */
     Reply untilSettled(Request request, int firstCoordinator) throws InterruptedException {
-        CompletionService<Reply> replies = new ExecutorCompletionService<>(attempts);
-        long deadline = System.nanoTime() + GIVE_UP.toNanos();
-        for (int attempt = 0; System.nanoTime() < deadline; attempt++) {
-            int coordinator = firstCoordinator + attempt;
-            Future<Reply> unused = replies.submit(() -> once(request, coordinator));
-            // Once everyone has been asked, waiting longer keeps retries from piling up.
-            int round = attempt / target.coordinators().size() + 1;
-            Future<Reply> done =
-                    replies.poll(request.patience().toMillis() * Math.min(round, 4), TimeUnit.MILLISECONDS);
-            for (;
-                    done != null;
-                    done = replies.poll(Math.min(round, 5) * (long) RETRY_PAUSE_MILLIS, TimeUnit.MILLISECONDS)) {
-                Reply reply = result(done);
-                if (reply.answer().settled()) {
-                    return reply;
-                }
-            }
-        }
-        return Reply.none("gave up");
+        return attempts.untilSettled(
+                        number -> once(request, number), firstCoordinator, request.patience(), reply -> reply.answer()
+                                .settled())
+                .orElse(Reply.none("gave up"));
     }
 
     Reply once(Request request, int coordinator) throws InterruptedException {
@@ -131,23 +110,16 @@ final class Client {
     }
 
     void inBackground(Request request, int coordinator) {
-        Future<Reply> unused = attempts.submit(() -> once(request, coordinator));
+        attempts.late(number -> once(request, number), coordinator, 0);
     }
 
     /** Sends a request once after a delay, as a network that had held it up would. */
     void late(Request request, long delayMillis) {
-        Future<Reply> unused = attempts.submit(() -> {
-            Thread.sleep(delayMillis);
-            return once(request, anyCoordinator());
-        });
+        attempts.late(number -> once(request, number), anyCoordinator(), delayMillis);
     }
 
-    /** Waits for the attempts that were overtaken, so that the record holds them all. */
     void finish() throws InterruptedException {
-        attempts.shutdown();
-        if (!attempts.awaitTermination(GIVE_UP.toSeconds(), TimeUnit.SECONDS)) {
-            throw new IllegalStateException("Some requests never ended, so the record is incomplete.");
-        }
+        attempts.finish();
     }
 
     private Reply exchange(String url, Request request) throws InterruptedException {
@@ -180,14 +152,6 @@ final class Client {
         } catch (IOException e) {
             recorder.add(new Malformed(url, recorder.now(), request.route() + ": a whole reply cannot be read: " + e));
             return Reply.none(e.toString());
-        }
-    }
-
-    private static Reply result(Future<Reply> done) throws InterruptedException {
-        try {
-            return done.get();
-        } catch (ExecutionException e) {
-            throw new IllegalStateException(e);
         }
     }
 }

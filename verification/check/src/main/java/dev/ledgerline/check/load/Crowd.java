@@ -31,10 +31,15 @@ public final class Crowd {
         }));
     }
 
-    /** Lets the steps in progress end, and throws if any step has failed. */
-    public void stop() throws InterruptedException {
+    /** Lets no new step begin. */
+    public void dismiss() {
         stopped.countDown();
         threads.shutdown();
+    }
+
+    /** Lets the steps in progress end, and throws if any step has failed. */
+    public void stop() throws InterruptedException {
+        dismiss();
         for (Future<?> member : members) {
             try {
                 member.get();

@@ -28,6 +28,12 @@ public final class ClusterOptions {
     @Option(names = "--partitions", description = "Cut coordinators off too. Needs root and nftables.")
     boolean partitions;
 
+    @Option(
+            names = "--pause-sequencers",
+            description =
+                    "Pause the recovered table's sequencer across its drops and recoveries, on top of other faults.")
+    boolean pausesSequencers;
+
     public boolean upgrades() {
         return olderLauncher.isPresent();
     }

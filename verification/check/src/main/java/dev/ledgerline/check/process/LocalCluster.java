@@ -1,7 +1,10 @@
 package dev.ledgerline.check.process;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.ledgerline.check.history.Event.Fault;
 import dev.ledgerline.check.history.Event.Usage;
+import dev.ledgerline.check.history.Recorder;
+import dev.ledgerline.check.load.Crowd;
 import dev.ledgerline.check.load.Target;
 import dev.ledgerline.check.load.Tokens;
 import java.io.IOException;
@@ -17,6 +20,8 @@ import java.util.stream.Stream;
 
 /** Coordinators and workers on loopback that share a store and demand tokens. */
 public final class LocalCluster implements AutoCloseable {
+    private static final String BACKUPS = "-backups";
+
     private final List<Coordinator> coordinators = new CopyOnWriteArrayList<>();
     private final List<Program> workers = new CopyOnWriteArrayList<>();
     private final Tokens tokens = Tokens.random();
@@ -112,6 +117,35 @@ public final class LocalCluster implements AutoCloseable {
     /** Shows a table's objects by name, without the product's help. With MinIO each is a folder. */
     public Path folderOf(String table) {
         return store.folder().resolve(table);
+    }
+
+    /** Reads and changes the store behind the product's back. */
+    public Shelf openShelf() {
+        return store.server().isPresent() ? new BucketShelf(store.environment()) : new DirectoryShelf();
+    }
+
+    /** A second store, beside the one of the tables. */
+    public String backupStore() {
+        return store.location() + BACKUPS;
+    }
+
+    /** Like {@link #folderOf}, in the {@link #backupStore}. */
+    public Path backupFolderOf(String table) {
+        return Path.of(store.folder() + BACKUPS, table);
+    }
+
+    /** With {@code --pause-sequencers}, the table's sequencer sleeps through {@code change}. */
+    public void behindSequencersBack(String table, Recorder recorder, Crowd.Step change)
+            throws IOException, InterruptedException {
+        Optional<Coordinator> victim = options.pausesSequencers ? sequencer(table) : Optional.empty();
+        if (victim.isEmpty()) {
+            change.run();
+            return;
+        }
+        long start = recorder.now();
+        Shell.pause(victim.get().process(), change);
+        recorder.add(new Fault(
+                start, recorder.now(), "pause_across_a_change", victim.get().url(), false));
     }
 
     public void sample() {

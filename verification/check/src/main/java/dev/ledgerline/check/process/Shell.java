@@ -1,6 +1,7 @@
 package dev.ledgerline.check.process;
 
 import dev.ledgerline.check.history.Event.Command;
+import dev.ledgerline.check.load.Crowd;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,9 +21,26 @@ public record Shell(LocalCluster cluster, String token) {
 
     public record Result(int status, String output, String errors) {}
 
+    /** What is done to a command once it has started. */
+    public interface Harm {
+        Harm NONE = process -> false;
+
+        /** Returns whether it killed the command. */
+        boolean inflict(Process process) throws IOException, InterruptedException;
+    }
+
     /** Runs a command to its end, and harms it if it still runs after {@code harmAfter}. */
     public Result run(List<String> arguments, String input, Optional<Duration> harmAfter)
             throws IOException, InterruptedException {
+        return run(
+                arguments,
+                input,
+                process -> harmAfter.isPresent()
+                        && !process.waitFor(harmAfter.get().toMillis(), TimeUnit.MILLISECONDS)
+                        && killOrPause(process));
+    }
+
+    public Result run(List<String> arguments, String input, Harm harm) throws IOException, InterruptedException {
         Path home = Files.createTempDirectory(cluster.directory(), "command-");
         Path file = Files.writeString(home.resolve(INPUT), input);
         Process process = cluster.client(
@@ -35,9 +53,7 @@ public record Shell(LocalCluster cluster, String token) {
                 .redirectError(home.resolve("errors").toFile())
                 .start();
         try {
-            boolean killed = harmAfter.isPresent()
-                    && !process.waitFor(harmAfter.get().toMillis(), TimeUnit.MILLISECONDS)
-                    && killOrPause(process);
+            boolean killed = harm.inflict(process);
             if (!process.waitFor(LONGEST.toSeconds(), TimeUnit.SECONDS)) {
                 return new Result(Command.OVERDUE, "", "It still ran after " + LONGEST);
             }
@@ -56,10 +72,18 @@ public record Shell(LocalCluster cluster, String token) {
             process.destroyForcibly();
             return true;
         }
-        Program.signal(process, "STOP");
-        Thread.sleep(ThreadLocalRandom.current().nextInt(2_000, 8_000));
-        Program.signal(process, "CONT");
+        pause(process, () -> Thread.sleep(ThreadLocalRandom.current().nextInt(2_000, 8_000)));
         return false;
+    }
+
+    /** Does {@code meanwhile} also if the process has ended. */
+    public static void pause(Process process, Crowd.Step meanwhile) throws IOException, InterruptedException {
+        Program.signal(process, "STOP");
+        try {
+            meanwhile.run();
+        } finally {
+            Program.signal(process, "CONT");
+        }
     }
 
     /** A kill can cut a character in half. */

@@ -1,0 +1,103 @@
+package dev.ledgerline.check.judge;
+
+import dev.ledgerline.check.history.Event.Command;
+import dev.ledgerline.check.history.Event.Fault;
+import dev.ledgerline.check.history.Event.Job;
+import dev.ledgerline.check.history.Event.Landed;
+import dev.ledgerline.check.history.Event.Removal;
+import dev.ledgerline.check.history.Event.Run;
+import dev.ledgerline.check.history.History;
+import dev.ledgerline.check.judge.Holders.Holder;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The promises about how the commands on the recovered name end. */
+record RunRules(History history, Holders holders, Contents contents, Verdict verdict) {
+    private static final int FAILED = 1;
+    private static final int BAD_INPUT = 2;
+    private static final int NO_SUCH_THING = 3;
+    private static final int CONFLICT = 4;
+    private static final int TRY_LATER = 5;
+    private static final int OUTCOME_UNKNOWN = 6;
+
+    /** For how long a command repeats a request that fails, and a pin lasts. */
+    private static final long PATIENCE_MICROS = 60_000_000;
+
+    void check() {
+        summarize();
+        for (Run run : history.all(Run.class)) {
+            verdict.expect(Promise.NO_HANG, run.status() != Command.OVERDUE, run);
+            verdict.expect(Promise.SOUND, run.status() <= 0 || mayFail(run), run);
+            if (run.job() == Job.APPEND) {
+                checkAppend(run);
+            }
+        }
+    }
+
+    private void summarize() {
+        List<Holder> all = holders.all();
+        if (all.isEmpty()) {
+            return;
+        }
+        verdict.note("The name that is backed up had %d tables, %d of them recovered; %d folders were removed"
+                .formatted(
+                        all.size(),
+                        all.stream().filter(holder -> !holder.wasCreated).count(),
+                        history.all(Removal.class).size()));
+        verdict.note("  %d came while a coordinator was paused, cut off or down"
+                .formatted(all.stream()
+                        .filter(holder ->
+                                !faultsIn(holder.arrivedBy, holder.arrivedBy).isEmpty())
+                        .count()));
+        history.all(Run.class).stream()
+                .collect(Collectors.groupingBy(
+                        Run::job,
+                        TreeMap::new,
+                        Collectors.groupingBy(Run::status, TreeMap::new, Collectors.counting())))
+                .forEach((job, statuses) -> verdict.note(
+                        "  %-8s exit statuses %s".formatted(job.name().toLowerCase(Locale.ROOT), statuses)));
+    }
+
+    /** The command does not say which table it reached, and that table's last versions may not have been read. */
+    private void checkAppend(Run run) {
+        Optional<Landed> landing = contents.landingOf(Long.parseLong(run.subject()));
+        if (run.status() == 0) {
+            boolean landed = landing.map(found -> found.version() == run.version())
+                    .orElseGet(() -> holders.during(run.start(), run.end()).stream()
+                            .anyMatch(holder -> !contents.logOf(holder).containsKey(run.version())));
+            verdict.expect(Promise.KEPT_COMMITS, landed, run, "is not its version:", landing);
+        } else if (run.status() == CONFLICT || run.status() == TRY_LATER) {
+            verdict.expect(Promise.KEPT_COMMITS, landing.isEmpty(), landing, "came from", run);
+        }
+    }
+
+    private boolean mayFail(Run run) {
+        boolean tookLong = run.end() - run.start() >= PATIENCE_MICROS;
+        if (run.status() == TRY_LATER || run.status() == OUTCOME_UNKNOWN) {
+            return faultsIn(run.start(), run.end()).stream().anyMatch(fault -> fault.total() || tookLong)
+                    || (run.job() == Job.APPEND && metAnEnd(run));
+        } else if (run.job() == Job.RECOVER || run.job() == Job.REPLACE) {
+            List<Holder> met = holders.during(run.start(), run.end());
+            return run.status() == CONFLICT && met.size() > (run.job() == Job.REPLACE ? 1 : 0);
+        }
+        return switch (run.status()) {
+            case NO_SUCH_THING -> metAnEnd(run) || (run.job() == Job.BACKUP && tookLong);
+            case FAILED, BAD_INPUT, CONFLICT -> holders.mayMeetRemoval(run.start(), run.end());
+            default -> false;
+        };
+    }
+
+    private boolean metAnEnd(Run run) {
+        return holders.mayBeFree(run.start(), run.end())
+                || holders.during(run.start(), run.end()).size() > 1;
+    }
+
+    private List<Fault> faultsIn(long start, long end) {
+        return history.all(Fault.class).stream()
+                .filter(fault -> fault.start() <= end && fault.end() >= start)
+                .toList();
+    }
+}

@@ -1,0 +1,48 @@
+package dev.ledgerline.check.process;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+
+final class DirectoryShelf implements Shelf {
+    @Override
+    public boolean put(String file, byte[] bytes) throws IOException {
+        try {
+            Files.createDirectories(Path.of(file).getParent());
+            Files.write(Path.of(file), bytes);
+            return true;
+        } catch (NoSuchFileException | FileAlreadyExistsException removed) {
+            return false;
+        }
+    }
+
+    @Override
+    public Optional<byte[]> get(String file) throws IOException {
+        try {
+            return Optional.of(Files.readAllBytes(Path.of(file)));
+        } catch (NoSuchFileException missing) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public void remove(String folder) {
+        File root = new File(folder);
+        while (!deleteTree(root) && root.exists()) {
+            Thread.onSpinWait();
+        }
+    }
+
+    /** Fails if somebody writes into it meanwhile. */
+    private static boolean deleteTree(File root) {
+        for (File child : Objects.requireNonNullElse(root.listFiles(), new File[0])) {
+            deleteTree(child);
+        }
+        return root.delete();
+    }
+}

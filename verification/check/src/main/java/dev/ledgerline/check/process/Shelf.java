@@ -1,0 +1,18 @@
+package dev.ledgerline.check.process;
+
+import java.io.IOException;
+import java.util.Optional;
+
+/** The store as a user's own tools see it. Places are spelled as the product spells a {@code location}. Thread-safe. */
+public interface Shelf extends AutoCloseable {
+    /** Returns false if the folder was removed under the write. */
+    boolean put(String file, byte[] bytes) throws IOException;
+
+    Optional<byte[]> get(String file) throws IOException;
+
+    /** Deletes one object after another, until it has found the folder empty. */
+    void remove(String folder) throws IOException;
+
+    @Override
+    default void close() {}
+}
