@@ -97,11 +97,15 @@ final class Harms {
         ended.countDown();
     }
 
+    boolean hasRelented() {
+        return ended.getCount() == 0;
+    }
+
     /** Returns whether the process still runs. Short delays are the likeliest, since the work may be brief. */
     private boolean await(Moment moment, Process process, String fate) throws InterruptedException {
         Set<String> earlier = Set.copyOf(moment.traces());
         while (earlier.containsAll(moment.traces())) {
-            if (process.waitFor(10, TimeUnit.MILLISECONDS) || ended.getCount() == 0) {
+            if (process.waitFor(10, TimeUnit.MILLISECONDS) || hasRelented()) {
                 return false;
             }
         }

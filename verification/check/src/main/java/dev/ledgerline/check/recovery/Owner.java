@@ -93,6 +93,9 @@ final class Owner {
         if (ending != Ending.REPLACE && random.nextBoolean()) {
             commands.backUp(harms.killAtTimes(harms.amidBackup()));
         }
+        if (ending != Ending.REPLACE && harms.hasRelented()) {
+            return;
+        }
         if (removesServedFolder && remove(holder)) {
             Thread.sleep(random.nextInt(LONGEST_LIFE_MILLIS));
         }

@@ -27,7 +27,9 @@ final class Writers {
     private final Recorder recorder;
     private final Random random;
     private final AtomicLong serials = new AtomicLong();
-    private final Map<Long, Request> confirmed = new ConcurrentHashMap<>();
+    private final Map<Long, Confirmed> confirmed = new ConcurrentHashMap<>();
+
+    private record Confirmed(Request request, long removes) {}
 
     Writers(NameClient client, Commands commands, Harms harms, Shelf shelf, Recorder recorder, Random random) {
         this.client = client;
@@ -47,7 +49,7 @@ final class Writers {
     }
 
     /** Half have a copy that is held up. For one in eight it is the only copy, as if its writer had been paused. */
-    void commit(Holder holder) throws IOException, InterruptedException {
+    private void commit(Holder holder) throws IOException, InterruptedException {
         long serial = serials.incrementAndGet();
         boolean namesTable = !holder.keepsFolder() || random.nextInt(3) > 0;
         String path = namesTable ? holder.nextPath() : "stray-" + serial;
@@ -76,16 +78,20 @@ final class Writers {
             client.late(request, random.nextInt(LONGEST_DELAY_MILLIS));
         }
         if (luck > 0 && client.untilSettled(request).answer().succeeded()) {
-            confirmed.put(serial, request);
+            confirmed.put(serial, new Confirmed(request, removes));
             holder.added(new Entry(path, serial));
         }
     }
 
     /** A recovered table has the keys of its backup, so this must change nothing. */
     private void repeatInherited(Holder holder) throws InterruptedException {
-        Optional<Request> request = holder.anyInherited().map(entry -> confirmed.get(entry.serial()));
-        if (request.isPresent()) {
-            client.untilSettled(request.get().naming(holder.id()));
+        Optional<Confirmed> commit = holder.anyInherited().map(entry -> confirmed.get(entry.serial()));
+        if (random.nextBoolean()) {
+            // Its file is not in the backup, and may still lie in the old folder.
+            commit = commit.map(later -> confirmed.get(later.removes()));
+        }
+        if (commit.isPresent()) {
+            client.untilSettled(commit.get().request().naming(holder.id()));
         }
     }
 
