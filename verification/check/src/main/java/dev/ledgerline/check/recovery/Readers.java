@@ -14,6 +14,7 @@ import dev.ledgerline.check.recovery.NameClient.Request;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,7 +68,7 @@ final class Readers {
     }
 
     Optional<Holder> newest() {
-        return newest.get();
+        return Objects.requireNonNull(newest.get());
     }
 
     /** Returns the table that has the name, if it is served. A new one is read whole before any writer hears of it. */
