@@ -44,6 +44,9 @@ final class Compression {
                         .get();
             }
             String format = OTHERS.get(ending(file));
+            if (DEFLATE.equals(format)) {
+                return new ZlibMembers(bytes);
+            }
             return format == null
                     ? bytes
                     : new CompressorStreamFactory(true).createCompressorInputStream(format, bytes);

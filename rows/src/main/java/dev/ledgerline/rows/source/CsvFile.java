@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class CsvFile extends TextFile {
     private static final int SAMPLE_ROWS = 50;
     private static final int UNNAMED = -1;
-    private static final Pattern INDENT = Pattern.compile("[\r\n]\t+");
 
     private final Function<String, Optional<Field>> find;
     private @Nullable CsvLayout layout;
@@ -165,7 +163,13 @@ final class CsvFile extends TextFile {
 
         void read() throws IOException {
             skippedRows = 0;
+            boolean marksMayBeText = options.csv().quotes() == Quotes.AUTO && "\t|".indexOf(separator()) >= 0;
+            StrayQuotes strays =
+                    new StrayQuotes(separator(), columns.length, !rows.quoted().isEmpty());
             while (next(rows)) {
+                if (marksMayBeText) {
+                    strays.see(rows);
+                }
                 List<@Nullable String> row = rows.cells();
                 if (isEmpty(row) ? keepsEmpty(row) : isData(row)) {
                     if (blankLine > 0) {
@@ -176,6 +180,10 @@ final class CsvFile extends TextFile {
                 } else if (row.size() > 1 || columns.length == 1) {
                     skippedRows++;
                 }
+            }
+            if (strays.doubtfulLine() > 0) {
+                line = strays.doubtfulLine();
+                throw StrayQuotes.refusal();
             }
         }
 
@@ -213,31 +221,12 @@ final class CsvFile extends TextFile {
         }
 
         private boolean isData(List<@Nullable String> row) {
-            if (rows.spansLines() && options.csv().quotes() == Quotes.AUTO) {
-                requireNoEnclosedRows(row);
-            }
             if (!header.isLike(row) && !rows.startsWithMark()) {
                 return true;
             }
             Doubtful chosen = options.csv().repeatedHeaders();
             boolean isSetApart = chosen == Doubtful.REFUSE && mayBeQuerys && spelling.spells(row, rows.quoted(), true);
             return !header.isRepeatedBy(row, rows.startsWithMark(), isSetApart ? Doubtful.KEEP : chosen);
-        }
-
-        /** Many writers of tabs and bars quote nothing, so two stray marks would make one cell of all between them. */
-        private void requireNoEnclosedRows(List<@Nullable String> row) {
-            char separator = separator();
-            for (String cell : row) {
-                if ((separator == '\t' || separator == '|')
-                        && cell != null
-                        && (cell.contains("\n") || cell.contains("\r"))
-                        && cell.chars().filter(letter -> letter == separator).count() >= row.size() - 1
-                        && INDENT.matcher(cell).replaceAll("").indexOf(separator) >= 0) {
-                    throw new BadValue("a cell opens with a quotation mark that closes on a later line, and seems to"
-                            + " hold other rows. Pass --quotes none if the marks are text, or --quotes doubled if"
-                            + " they enclose one cell.");
-                }
-            }
         }
 
         private int[] columns(List<@Nullable String> names) {

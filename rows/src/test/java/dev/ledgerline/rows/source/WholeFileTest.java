@@ -125,7 +125,6 @@ class WholeFileTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            2 | a→b~1→"Dear Sir,~→thanks"~2→ok
             1 | a→c→b~1→2→"Dear Sir,~→thanks"
             1 | "a"→"b"~1→"Dear Sir,~→thanks"
             1 | a→b~1→"Dear Sir,~→thanks~Ann"
@@ -141,7 +140,28 @@ class WholeFileTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a→b~1→\"Big~→nut~→7\"",
+                "a→b~1→\"Big~→at gate(7) 5\"",
+                "a→b~1→\"Big~→at home (10:30) 7\"",
+                "a→b~1→\"Big~→at the gate (10:30:15) 7\"",
+                "a→b~1→\"Dear Sir,~→thanks\"",
+                "a→b~1→\"Big~~→7\"~2→5\" nut~3→\"Ann\"",
+                "a→b~1→\"Big~7\"→",
+                "a→b→~1→\"Big~→7\"",
+                "a→b→~1→\"Big→~→7\"→",
+                "a|b~1|\"Big~7\"|",
+                "a→c→b~1→2→\"Big~→→7\""
+            })
+    void strayQuotesInTheLastColumnJoinNoRows(String text) {
+        assertThatThrownBy(() -> read("a string; b string; c long", file(text), TextOptions.DEFAULTS))
+                .hasMessageContainingAll("line 2", "--quotes none", "--quotes doubled");
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            DOUBLED   | a→b~1→"Dear Sir,~→thanks"~2→ok  | 1=Dear Sir,~→thanks/2=ok
             NONE      | a→b~1→"Big~→at gate(7) 5"       | `1="Big/null=at gate(7) 5"`
             NONE      | a→b~1→"~2→nut~3→"               | `1="/2=nut/3="`
             DOUBLED   | a→b~1→"~2→nut~3→"               | 1=~2→nut~3→
@@ -206,7 +226,7 @@ class WholeFileTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"zst,zstd", "bz2,bzip2", "xz,xz", "gz,gz"})
+    @CsvSource({"zst,zstd", "bz2,bzip2", "xz,xz", "gz,gz", "deflate,deflate"})
     void compressedTextIsReadToItsEndOrRefused(String ending, String format) throws IOException {
         ByteArrayOutputStream members = new ByteArrayOutputStream();
         for (String line : List.of("{ \"a\":1}\n", "{ \"a\":2}\n")) {
@@ -225,7 +245,9 @@ class WholeFileTest {
                     .hasMessageContaining(file.toString());
         }
         Path misnamed = Files.write(folder.resolve("a.csv"), whole);
-        assertThatThrownBy(() -> read("a long", misnamed, TextOptions.DEFAULTS)).hasMessageContaining("is compressed");
+        assertThatThrownBy(() -> read("a long", misnamed, TextOptions.DEFAULTS))
+                .as("zlib has no signature that text cannot have")
+                .hasMessageContaining(ending.equals("deflate") ? "is not UTF-8" : "is compressed");
     }
 
     @Test
