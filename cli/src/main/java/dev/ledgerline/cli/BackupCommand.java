@@ -9,7 +9,6 @@ import dev.ledgerline.core.backup.Backup;
 import dev.ledgerline.core.backup.CopyReport;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
-import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,7 +37,7 @@ final class BackupCommand extends TableCommand {
     private final LocalOptions local = new LocalOptions();
 
     @Override
-    void run(TableClient table) throws IOException {
+    void run(TableClient table) {
         Store folder;
         CopyReport report;
         try (Copying copying = new Copying(local);
@@ -47,7 +46,7 @@ final class BackupCommand extends TableCommand {
             Backup.Options options = new Backup.Options(allowsMissing, readsBack);
             report = new Backup(folder, copying.copier(), options).run(pin.info(), () -> requireHeld(pin));
         }
-        StandardOutput.print("Version " + report.version() + " of " + table.name() + " is backed up in "
+        StandardOutput.printOutcome("Version " + report.version() + " of " + table.name() + " is backed up in "
                 + folder.location() + ": " + Copying.describe(report) + ".\n");
         Copying.warnOfMissingFiles(report);
     }

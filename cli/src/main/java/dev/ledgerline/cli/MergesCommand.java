@@ -26,7 +26,7 @@ final class MergesCommand extends TableCommand {
     void run(TableClient table) throws IOException {
         if (abandon != null) {
             table.merge(abandon).abandon();
-            output.print(Map.of("abandoned", abandon), () -> "Abandoned merge " + abandon + ".\n");
+            output.printOutcome(Map.of("abandoned", abandon), "Abandoned merge " + abandon + ".\n");
             return;
         }
         List<MergeInfo> merges = table.merges();

@@ -13,14 +13,21 @@ final class OutputOption {
     private boolean json;
 
     void print(Object result, Supplier<Object> forPeople) throws IOException {
-        StandardOutput.print(
-                json
-                        ? Json.mapper().writeValueAsString(result) + "\n"
-                        : forPeople.get().toString());
+        StandardOutput.print(textOf(result, forPeople));
+    }
+
+    void printOutcome(Object result, String forPeople) throws IOException {
+        StandardOutput.printOutcome(textOf(result, () -> forPeople));
     }
 
     /** Reports a write. */
     void printVersion(String deed, long version) throws IOException {
-        print(Map.of("version", version), () -> deed + " version " + version + ".\n");
+        printOutcome(Map.of("version", version), deed + " version " + version + ".\n");
+    }
+
+    private String textOf(Object result, Supplier<Object> forPeople) throws IOException {
+        return json
+                ? Json.mapper().writeValueAsString(result) + "\n"
+                : forPeople.get().toString();
     }
 }

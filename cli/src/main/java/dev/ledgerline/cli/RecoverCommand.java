@@ -6,7 +6,6 @@ import dev.ledgerline.command.LocalOptions;
 import dev.ledgerline.command.StandardOutput;
 import dev.ledgerline.core.backup.Recover;
 import dev.ledgerline.core.cache.Stores;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,14 +39,14 @@ final class RecoverCommand extends TableCommand {
     private final LocalOptions local = new LocalOptions();
 
     @Override
-    void run(TableClient table) throws IOException {
+    void run(TableClient table) {
         Recover.Result result;
         try (Copying copying = new Copying(local)) {
             result = new Recover(copying.copier(), new Recover.Options(version, replace, allowsMissing))
                     .run(Stores.open(source), table.name(), table::beginRecovery, table::publishRecovery);
         }
         RecoveryInfo recovered = result.table();
-        StandardOutput.print("Version " + recovered.version() + " of " + table.name() + " holds version "
+        StandardOutput.printOutcome("Version " + recovered.version() + " of " + table.name() + " holds version "
                 + result.copy().version() + " from " + result.source() + ": " + Copying.describe(result.copy())
                 + ". It lies in " + recovered.location() + ".\n");
         Copying.warnOfMissingFiles(result.copy());

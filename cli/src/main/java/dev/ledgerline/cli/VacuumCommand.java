@@ -8,7 +8,6 @@ import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.Progress;
 import dev.ledgerline.command.StandardOutput;
 import java.io.BufferedOutputStream;
-import java.io.IOException;
 import java.io.PrintStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,7 +20,7 @@ final class VacuumCommand extends TableCommand {
     private boolean dryRun;
 
     @Override
-    void run(TableClient table) throws IOException {
+    void run(TableClient table) {
         if (dryRun) {
             PrintStream out = new PrintStream(new BufferedOutputStream(System.out, BUFFER_BYTES), false, UTF_8);
             VacuumReport report;
@@ -37,6 +36,6 @@ final class VacuumCommand extends TableCommand {
         try (Progress progress = Progress.start("Vacuuming", 0, "files")) {
             report = table.vacuum(false, path -> progress.add(1));
         }
-        StandardOutput.print("Deleted " + count(report.files(), "file") + ".\n");
+        StandardOutput.printOutcome("Deleted " + count(report.files(), "file") + ".\n");
     }
 }

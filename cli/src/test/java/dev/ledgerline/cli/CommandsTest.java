@@ -71,6 +71,18 @@ class CommandsTest {
         assertThat(commit(HEAVY + LIGHT).out()).isEqualTo("Committed version 1.\n");
     }
 
+    @Test
+    void aWriteThatHasLandedSucceedsThoughItsResultCannotBePrinted() throws Exception {
+        Process commit = product.start(product.command("commit", table));
+        commit.getInputStream().close();
+        try (var actions = commit.getOutputStream()) {
+            actions.write(REMOVE_LIGHT.getBytes(UTF_8));
+        }
+
+        assertThat(new String(commit.getErrorStream().readAllBytes(), UTF_8)).contains("Committed version 2.");
+        assertThat(commit.waitFor()).isZero();
+    }
+
     private Result commit(String actions, String... options) throws IOException {
         return product.runWithInput(
                 actions,

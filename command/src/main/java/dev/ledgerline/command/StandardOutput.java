@@ -22,6 +22,15 @@ public final class StandardOutput extends OutputStream {
         new StandardOutput().write(text.getBytes(UTF_8));
     }
 
+    /** Tells of a write that has landed. A failure to do so must not fail the command, or a script would write again. */
+    public static void printOutcome(String text) {
+        try {
+            print(text);
+        } catch (IOException e) {
+            System.err.print("ledgerline: the command succeeded, but standard output did not take its result: " + text);
+        }
+    }
+
     @Override
     public void write(int value) throws IOException {
         write(new byte[] {(byte) value}, 0, 1);

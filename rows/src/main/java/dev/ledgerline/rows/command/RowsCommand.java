@@ -7,7 +7,6 @@ import dev.ledgerline.command.AuthorOption;
 import dev.ledgerline.command.CoordinatorOptions;
 import dev.ledgerline.command.StandardOutput;
 import dev.ledgerline.rows.Rows;
-import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +35,9 @@ abstract class RowsCommand implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() {
         try (LedgerlineClient client = coordinators.connect()) {
-            StandardOutput.print(run(new Rows(client), table, author.name()) + "\n");
+            StandardOutput.printOutcome(run(new Rows(client), table, author.name()) + "\n");
         } catch (LedgerlineException e) {
             if (e.code() != ErrorCode.OUTCOME_UNKNOWN) {
                 throw e;
