@@ -4,6 +4,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.client.ActionSink;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Some of the commits between two versions. A coordinator's check of a read counts all, and cannot spare a job its own.
@@ -84,6 +86,28 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
         return (usable == null && groups.equals(FileGroups.ALL))
                 || stretches.stream()
                         .anyMatch(some -> digest(some.before, usable, groups) != digest(some.last, usable, groups));
+    }
+
+    FileGroups removedFiles() {
+        if (!isKnown) {
+            return FileGroups.ALL;
+        }
+        RoaringBitmap groups = new RoaringBitmap();
+        ActionSink removals = new ActionSink() {
+            @Override
+            public void add(DataFile file) {}
+
+            @Override
+            public void remove(String path, boolean dataChange) {
+                groups.add(FileGroups.groupOf(path));
+            }
+        };
+        for (Stretch some : stretches) {
+            for (long version = some.before + 1; version <= some.last; version++) {
+                table.client().actions(version, removals);
+            }
+        }
+        return new FileGroups(groups);
     }
 
     private List<Field> columnsAt(long version) {

@@ -57,7 +57,7 @@ final class EarlierRows {
         List<TableMemory.Held> looks = Provenance.memoryUpToNow(table)
                 .latestBehind(List.of(new Source.Untraced(Source.Way.DRIVER, Long.MAX_VALUE)))
                 .stream()
-                .filter(held -> held.look().gaveAnyOf(columns))
+                .filter(held -> held.look().mayHaveGivenAnyOf(columns))
                 .toList();
         return new EarlierRows(table, looks, List.of());
     }
@@ -88,10 +88,17 @@ final class EarlierRows {
     /**
      * For a plain append, whose keys the program may have found absent. A read guards only the next one, so that a job
      * which once looked at the table can go on appending.
+     *
+     * @param appendsCount whether others' plain appends stop it too
      */
-    void requireNoInserts() {
+    void requireNoInserts(boolean appendsCount) {
         for (TableMemory.Held held : latest) {
-            if (!held.isAppendedAfter) {
+            if (held.isAppendedAfter) {
+                continue;
+            }
+            if (appendsCount) {
+                require(held, held.completeUntil, commit -> !isOwn(commit) && commit.added() > 0);
+            } else {
                 require(held, commit -> !isOwn(commit) && Changes.isInsertAfterReading(commit));
             }
         }
@@ -99,20 +106,42 @@ final class EarlierRows {
     }
 
     private void require(TableMemory.Held held, Predicate<CommitInfo> noneThat) {
-        if (Changes.since(held.unchangedUntil, table, noneThat)
-                .mayTouch(held.look().where(), FileGroups.ALL)) {
+        require(held, held.unchangedUntil, noneThat);
+    }
+
+    private void require(TableMemory.Held held, long since, Predicate<CommitInfo> noneThat) {
+        if (Changes.since(since, table, noneThat).mayTouch(held.look().where(), FileGroups.ALL)) {
             throw refusal(held.look());
         }
     }
 
-    /** For an overwrite, which removes the rows of {@code where} that it is not given. */
-    EarlierRows requireComplete(@Nullable String where) {
+    /**
+     * For an overwrite of {@code files}, which removes the rows that it is not given. It would undo the application's own
+     * changes too, but a job that has deleted all of those files may put their rows back.
+     */
+    EarlierRows requireComplete(FileSelection files) {
         for (TableMemory.Held held : oldestOfEachKind()) {
-            if (unseenBy(held).mayTouch(Read.both(where, held.look().where()), FileGroups.ALL)) {
+            String where = Read.both(files.where(), held.look().where());
+            if (unseenBy(held).mayTouch(where, FileGroups.ALL)
+                    || (files.files() > 0
+                            && latest.contains(held)
+                            && ownChangesSince(held).mayTouch(where, FileGroups.ALL))) {
                 throw refusal(held.look());
             }
         }
         return this;
+    }
+
+    /** Apart from the earlier rounds of a loop of overwrites. */
+    private Changes ownChangesSince(TableMemory.Held held) {
+        Changes changes = Changes.since(
+                held.unrevisedUntil,
+                table,
+                commit -> isOwn(commit) && !commit.operation().equals("overwrite"));
+        if (changes.isEmpty()) {
+            held.unrevisedUntil = Math.max(held.unrevisedUntil, table.version());
+        }
+        return changes;
     }
 
     /**
@@ -122,17 +151,30 @@ final class EarlierRows {
      */
     void requireUnreached(FileSelection files, @Nullable Long upsertFrom) {
         for (TableMemory.Held held : oldestOfEachKind()) {
-            if ((upsertFrom != null && upsertFrom <= held.look().version())
-                    || unseenBy(held).isEmpty()) {
+            if (upsertFrom != null && upsertFrom <= held.look().version()) {
+                continue;
+            }
+            Changes unseen = unseenBy(held);
+            if (unseen.isEmpty()) {
                 continue;
             }
             // Any commit may have moved such rows into another file, but for the rounds that have passed this check.
             Changes since = Changes.withRearrangements(
                     held.completeUntil, table, commit -> !held.isUsed || !isOwn(commit) || isUnseen(commit, held));
-            if (since.mayTouch(Read.both(files.where(), held.look().where()), files.groups())) {
+            if (since.mayTouch(Read.both(files.where(), held.look().where()), files.groups())
+                    && unseen.mayTouch(held.look().where(), files.groups().plus(movedSince(held)))) {
                 throw refusal(held.look());
             }
         }
+    }
+
+    /** The files whose rows packing or the application itself has put into others. */
+    private FileGroups movedSince(TableMemory.Held held) {
+        return Changes.withRearrangements(
+                        held.completeUntil,
+                        table,
+                        commit -> commit.removed() > 0 && !(commit.dataChange() && isUnseen(commit, held)))
+                .removedFiles();
     }
 
     /** Comes after the last check. */

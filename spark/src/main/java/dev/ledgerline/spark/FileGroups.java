@@ -28,6 +28,10 @@ record FileGroups(RoaringBitmap members) implements Serializable {
         return new FileGroups(RoaringBitmap.and(members, RoaringBitmap.bitmapOfUnordered(groups.toArray())));
     }
 
+    FileGroups plus(FileGroups other) {
+        return new FileGroups(RoaringBitmap.or(members, other.members));
+    }
+
     boolean isEmpty() {
         return members.isEmpty();
     }

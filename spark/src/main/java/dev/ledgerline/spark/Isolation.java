@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ record Isolation(boolean isSerializable, @Nullable Long readVersion, boolean fol
     private static final String NONE = "none";
 
     static Isolation of(LedgerlineTable table, CaseInsensitiveStringMap options) {
-        Map<String, String> settings = settingsFor(table.name());
+        Map<String, String> settings = settingsFor(table.ref());
         Optional<String> version = Optional.ofNullable(options.getOrDefault(READ_VERSION, settings.get(READ_VERSION)));
         boolean isSerializable = Optional.ofNullable(options.getOrDefault(LEVEL, settings.get(LEVEL)))
                 .or(() -> Optional.ofNullable(table.definition().properties().get(TableProperties.ISOLATION)))
@@ -49,12 +50,13 @@ record Isolation(boolean isSerializable, @Nullable Long readVersion, boolean fol
 
     /** How a program states a version, or none, in the words of an error. */
     static String howToState(String value, TableRef table) {
-        return "give the write option " + READ_VERSION + " = " + value + ", or SET " + SETTINGS + READ_VERSION + "."
-                + table.name() + " = " + value;
+        String setting = SETTINGS + READ_VERSION + "." + table.name();
+        return "give the write option " + READ_VERSION + " = " + value + ", or SET "
+                + (setting.contains("-") ? LedgerlineTable.quoted(setting) : setting) + " = " + value;
     }
 
     /** Refuses a misspelt one, with which a job would run unprotected. */
-    private static Map<String, String> settingsFor(String table) {
+    private static Map<String, String> settingsFor(TableRef table) {
         Map<String, String> all = CollectionConverters.asJava(SQLConf.get().getAllConfs());
         String versionOf = SETTINGS + READ_VERSION + ".";
         Map<String, String> found = new HashMap<>();
@@ -73,13 +75,16 @@ record Isolation(boolean isSerializable, @Nullable Long readVersion, boolean fol
         return found;
     }
 
-    /** With or without a catalog before it. */
-    private static boolean names(String name, String table, Map<String, String> settings) {
+    /** With or without a catalog before it. Another catalog may have another table of the same name. */
+    private static boolean names(String name, TableRef table, Map<String, String> settings) {
         String[] parts = name.split("\\.", 2);
-        return name.equals(table)
+        return name.equals(table.name())
                 || (parts.length == 2
-                        && parts[1].equals(table)
-                        && settings.containsKey("spark.sql.catalog." + parts[0]));
+                        && parts[1].equals(table.name())
+                        && LedgerlineCatalog.class.getName().equals(settings.get("spark.sql.catalog." + parts[0]))
+                        && SparkSession.active().sessionState().catalogManager().catalog(parts[0])
+                                instanceof LedgerlineCatalog catalog
+                        && catalog.serves(table));
     }
 
     private static long versionOf(TableRef table, String stated) {

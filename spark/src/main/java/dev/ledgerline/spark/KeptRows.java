@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
  * delete them and append them again, so its own commits stop the append only if they can have added one of its keys.
  *
  * @param scan what the statement itself reads of the table, by which it sees the keys that were added since
- * @param isLookup whether the table met other rows on the way, which may be here because it lacked them
+ * @param isLookup whether some rows may be here because the table lacked them
+ * @param isOfItsBatch whether a stream has read the table for this very append. As in any one statement, others' appends
+ *     meanwhile then count as coming afterwards
  */
-record KeptRows(@Nullable Read scan, boolean isLookup) {
+record KeptRows(@Nullable Read scan, boolean isLookup, boolean isOfItsBatch) {
 
     /** Moves the append's read past the commits that cannot stop it. No other commit of the application may be under way. */
     Effect afterOwnCommits(Effect append, Read read, TableMemory memory, TableRef table) {
@@ -23,7 +25,7 @@ record KeptRows(@Nullable Read scan, boolean isLookup) {
         if (mayPutBack && !isLookup && !append.isSerializable()) {
             return Effect.append();
         }
-        boolean appendsCount = append.isSerializable() || (isBlindToAppends && !mayPutBack);
+        boolean appendsCount = append.isSerializable() || (isBlindToAppends && !mayPutBack && !isOfItsBatch);
         long own = Math.min(Math.max(since, memory.lastOwn()), scan == null ? Long.MAX_VALUE : scan.oldest());
         Changes others = Changes.since(
                 since,

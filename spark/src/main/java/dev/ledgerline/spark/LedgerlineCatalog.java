@@ -50,6 +50,20 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         return name;
     }
 
+    /** Whether its name for this table means the very same, which another cluster's would not. */
+    boolean serves(TableRef table) {
+        if (cluster.equals(table.cluster())) {
+            return true;
+        }
+        try {
+            return load(Identifier.of(new String[0], table.name()), LedgerlineTable.Purpose.READ)
+                    .ref()
+                    .isSameTable(table);
+        } catch (NoSuchTableException e) {
+            return false;
+        }
+    }
+
     @Override
     public Identifier[] listTables(String[] namespace) throws NoSuchNamespaceException {
         requireNone(namespace);

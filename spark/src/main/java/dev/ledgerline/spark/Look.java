@@ -41,8 +41,9 @@ record Look(
         return (gave != Gave.UNKNOWN && query == earlier.query) || (gave == Gave.TABLE && hasColumns);
     }
 
-    boolean gaveAnyOf(Set<String> names) {
-        return gave != Gave.UNKNOWN && (columns == null || names.stream().anyMatch(columns::contains));
+    boolean mayHaveGivenAnyOf(Set<String> names) {
+        return columns == null
+                || columns.stream().anyMatch(column -> names.stream().anyMatch(column::equalsIgnoreCase));
     }
 
     Look ofAllFiles() {

@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -196,9 +197,14 @@ final class Provenance extends SparkListener {
         }
         sources.removeIf(source -> source instanceof TableRef table && table.isTimeTravel());
         if (sources.stream().noneMatch(TableRef.class::isInstance)) {
-            sources.remove(new Source.Combined());
-        } else if (leaves.size() > 1) {
-            sources.add(new Source.Combined());
+            sources.removeAll(EnumSet.allOf(Source.Step.class));
+            return sources;
+        }
+        if (leaves.size() > 1) {
+            sources.add(Source.Step.COMBINED);
+        }
+        if (!Monotonic.holdsFor(query)) {
+            sources.add(Source.Step.NOT_MONOTONIC);
         }
         return sources;
     }
@@ -226,7 +232,7 @@ final class Provenance extends SparkListener {
                 sources.add(new Source.Untraced(Source.Way.RDD, rdd.id()));
             }
             if (rdd.dependencies().size() > 1) {
-                sources.add(new Source.Combined());
+                sources.addAll(EnumSet.allOf(Source.Step.class));
             }
             for (var parent : Trees.list(rdd.dependencies())) {
                 lineage.push(parent.rdd());

@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -100,8 +101,15 @@ final class RunningStatement {
                 .map(read -> new Read(read.oldest(), read.newest(), Scans.where(find().orElseThrow(), table)));
     }
 
-    static boolean combinesRows(TableRef table) {
-        return sources(table).anyMatch(Source.Combined.class::isInstance);
+    /** Whether some of its rows may be there because {@code table} lacked them. */
+    static boolean mayRestOnAbsence(TableRef table) {
+        return sources(table).toList().containsAll(EnumSet.allOf(Source.Step.class));
+    }
+
+    /** What the micro-batch whose rows it writes has read of {@code table}. */
+    static Optional<Read> readByItsBatch(TableRef table) {
+        return feedingBatch(find().orElseThrow())
+                .flatMap(batch -> Read.among(table, Provenance.of(batch, table).stream()));
     }
 
     private static Stream<Source> sources(TableRef table) {
@@ -116,10 +124,8 @@ final class RunningStatement {
      */
     static List<Source.Untraced> untraced(TableRef table) {
         QueryExecution statement = find().orElseThrow();
-        boolean areRddsKnown = feedingBatch(statement)
-                .filter(batch ->
-                        Read.among(table, Provenance.of(batch, table).stream()).isEmpty())
-                .isPresent();
+        boolean areRddsKnown =
+                feedingBatch(statement).isPresent() && readByItsBatch(table).isEmpty();
         return Provenance.of(statement, table).stream()
                 .flatMap(source -> source instanceof Source.Untraced rows ? Stream.of(rows) : null)
                 .filter(rows -> !areRddsKnown || rows.way() != Source.Way.RDD)

@@ -1,7 +1,7 @@
 package dev.ledgerline.spark;
 
 /** Where some of a query's rows come from. */
-sealed interface Source permits TableRef, Source.Untraced, Source.Combined {
+sealed interface Source permits TableRef, Source.Untraced, Source.Step {
 
     /** How rows leave Spark's sight. */
     enum Way {
@@ -19,6 +19,11 @@ sealed interface Source permits TableRef, Source.Untraced, Source.Combined {
      */
     record Untraced(Way way, long madeAt) implements Source {}
 
-    /** Marks rows that were made from a table and another input, as by a join. */
-    record Combined() implements Source {}
+    /** What rows of a table have been through. After both, a row may be there because the table lacked it. */
+    enum Step implements Source {
+        /** They have met another input, as in a join. */
+        COMBINED,
+        /** A step that is not known to be {@link Monotonic}. */
+        NOT_MONOTONIC
+    }
 }

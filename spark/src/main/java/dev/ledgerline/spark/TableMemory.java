@@ -47,10 +47,14 @@ final class TableMemory {
 
         volatile long completeUntil;
 
+        /** Up to this version, the application itself has changed none of them, but by overwrites. */
+        volatile long unrevisedUntil;
+
         private Held(Look look) {
             this.look = look;
             this.unchangedUntil = look.version();
             this.completeUntil = look.version();
+            this.unrevisedUntil = look.version();
         }
 
         Look look() {
@@ -139,6 +143,7 @@ final class TableMemory {
                 held.look = held.look.ofAllFiles();
                 held.unchangedUntil = Math.min(held.unchangedUntil, newest.version());
                 held.completeUntil = Math.min(held.completeUntil, newest.version());
+                held.unrevisedUntil = Math.min(held.unrevisedUntil, newest.version());
                 looks.remove(looks.size() - 1);
                 return;
             }

@@ -24,15 +24,19 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         TableRef target = table.ref();
         Read scan = RunningStatement.scanned(target).orElse(null);
         if (scan == null) {
-            earlierRows(target).requireNoInserts();
+            earlierRows(target).requireNoInserts(isolation.isSerializable());
         } else {
             earlierRows(target).requireUnchangedByOthers().letThrough();
         }
         Read read = read().orElse(null);
         Effect append = checked(Effect.append(), read);
-        boolean isKept =
-                isolation.followsEarlierReads() && read != null && (scan == null || read.oldest() < scan.oldest());
-        return isKept ? append.of(new KeptRows(scan, RunningStatement.combinesRows(target))) : append;
+        if (!isolation.followsEarlierReads() || read == null || (scan != null && scan.oldest() <= read.oldest())) {
+            return append;
+        }
+        boolean isOfItsBatch = RunningStatement.readByItsBatch(target)
+                .filter(batch -> batch.newest() <= read.oldest())
+                .isPresent();
+        return append.of(new KeptRows(scan, RunningStatement.mayRestOnAbsence(target), isOfItsBatch));
     }
 
     /**
@@ -54,7 +58,7 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         if (read != null) {
             earlier.requireUnchanged();
         }
-        earlier.requireComplete(files.where()).letThrough();
+        earlier.requireComplete(files).letThrough();
         return checked(
                 Effect.replacing("overwrite", files, PartitionFilter.of(predicates, table.layout()), true), read);
     }

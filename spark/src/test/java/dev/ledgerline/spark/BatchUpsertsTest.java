@@ -165,6 +165,15 @@ class BatchUpsertsTest extends OnSpark {
         assertThat(number("SELECT id FROM " + table + " WHERE part = 's'")).isOne();
     }
 
+    @Test
+    void aBatchThatHasLookedUpItsKeysIsAppendedBesideOthers() throws Exception {
+        String table = newTable();
+
+        afterAnAppendInABatch(table, "INSERT INTO " + table + " SELECT * FROM batch");
+
+        assertThat(ids(table)).containsExactly(1, 1, 3, 4, 7, 7, 9);
+    }
+
     private static void afterAnAppendInABatch(String table, String statement) throws Exception {
         String input = FOLDER.resolve(table + "-changes").toString();
         spark.sql("SELECT * FROM VALUES (1, 's'), (9, 's') v(id, part)").write().parquet(input);

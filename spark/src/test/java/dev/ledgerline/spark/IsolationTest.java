@@ -183,6 +183,33 @@ class IsolationTest extends OnSpark {
     }
 
     @Test
+    void aSettingForAnotherCatalogsTableLiftsNoGuard() throws Exception {
+        String table = overtaken("id = 1", 4);
+
+        withSetting(
+                "spark.ledgerline.readVersion." + table.replace("ledger.", "bucket."),
+                "none",
+                () -> sql("INSERT OVERWRITE " + table + " SELECT * FROM kept"));
+
+        assertThat(ids(table)).containsExactly(1, 4);
+    }
+
+    @Test
+    void theSettingThatARefusalNamesWorksForANameWithAHyphen() {
+        String table = "ledger.`in-port`";
+        sql("CREATE TABLE " + table + " AS SELECT 1 id");
+        spark.table(table).localCheckpoint().createOrReplaceTempView("kept");
+        sql("INSERT INTO " + table + " VALUES (2)");
+        String delete = "DELETE FROM " + table + " WHERE id NOT IN (SELECT id FROM kept)";
+        String setting = "`spark.ledgerline.readVersion.in-port`";
+
+        assertThatThrownBy(() -> sql(delete)).hasMessageContaining("SET " + setting + " = none");
+        sql("SET " + setting + " = none", delete, "RESET " + setting);
+
+        assertThat(ids(table)).containsExactly(1);
+    }
+
+    @Test
     void aStatedVersionTakesThePlaceOfTheEarlierReads() throws Exception {
         String table = overtaken("id = 1", 4);
         assertThat(ids(table)).hasSize(5);

@@ -79,6 +79,72 @@ class StaleRowsTest extends OnSpark {
     }
 
     @Test
+    void norDoesOneInOtherLettersOrFromAnRdd() throws Exception {
+        String table = newTable();
+        String behindAnRdd = newTable();
+        assertThat(spark.table(table).select("ID").collectAsList()).hasSize(4);
+        assertThat(spark.table(behindAnRdd).queryExecution().toRdd().count()).isEqualTo(4);
+        appendOutside(table, 4, "d");
+        appendOutside(behindAnRdd, 4, "d");
+
+        assertRefused(table, () -> sql("DELETE FROM " + table + " WHERE id NOT IN (1, 3, 7)"));
+        assertRefused(behindAnRdd, () -> sql("DELETE FROM " + behindAnRdd + " WHERE id NOT IN (1, 3, 7)"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE %s SET id = 2 WHERE id = 1",
+                "DELETE FROM %s WHERE part = 'c'",
+                "MERGE INTO %s t USING kept s ON t.id = s.id + 1 WHEN NOT MATCHED THEN INSERT *"
+            })
+    void anOverwriteFromCollectedRowsUndoesNoChangeOfItsOwnApplication(String change) {
+        String table = newTable();
+        Dataset<Row> old = Trip.LIST.of(spark.table(table));
+        old.createOrReplaceTempView("kept");
+        sql(change.formatted(table));
+
+        runOnceItSaysThatItsRowsArePlainValues(table, () -> overwrite(table, old));
+
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7);
+    }
+
+    @Test
+    void anAppendedRowThatTheApplicationHasUpdatedSinceIsNotLost() throws Exception {
+        String table = newTable();
+        Trip.LIST.of(spark.table(table)).createOrReplaceTempView("listed");
+        appendOutside(table, 4, "d");
+        sql("UPDATE " + table + " SET part = 'e' WHERE id = 4");
+
+        assertRefused(
+                table, () -> sql("DELETE FROM " + table + " WHERE part = 'e' AND id NOT IN (SELECT id FROM listed)"));
+    }
+
+    @Test
+    void underSerializableAKeyThatTheProgramFoundAbsentIsNotAppendedAfterAnothersAppend() throws Exception {
+        String table = newTable();
+        sql("ALTER TABLE " + table + " SET TBLPROPERTIES (isolation = 'serializable')");
+        assertThat(ids(table)).doesNotContain(9);
+        appendOutside(table, 9, "z");
+
+        assertRefused(table, () -> UntracedRowsTest.newRow(table).write().insertInto(table));
+    }
+
+    @Test
+    void aKeyThatWasFoundAbsentInTwoStepsIsNotAppendedAfterAnothersAppend() throws Exception {
+        String table = newTable();
+        spark.sql("SELECT id FROM " + table + " UNION ALL SELECT 9")
+                .localCheckpoint()
+                .createOrReplaceTempView("kept");
+        appendOutside(table, 9, "z");
+
+        assertRefused(
+                table,
+                () -> sql("INSERT INTO " + table
+                        + " SELECT id, 'z' FROM kept WHERE id = 9 GROUP BY id HAVING count(*) = 1"));
+    }
+
+    @Test
     void anAppendedRowThatWasPackedSinceIsNotLost() throws Exception {
         String table = newTable();
         Trip.LIST.of(spark.table(table)).createOrReplaceTempView("listed");

@@ -15,6 +15,8 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ordinary jobs that look like those of {@link StaleRowsTest} to the connector. Each has a way on. */
 class TwinJobsTest extends OnSpark {
@@ -114,6 +116,46 @@ class TwinJobsTest extends OnSpark {
         runOnceItSaysThatItsRowsArePlainValues(table, () -> first.write().insertInto(table));
 
         assertThat(ids(table)).containsExactly(1, 3, 7, 7, 8, 9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id + 5 id, part FROM %s JOIN (SELECT 3 id) USING (id)",
+                "SELECT * FROM %s WHERE id > 7 UNION ALL SELECT 8, 'z'"
+            })
+    void rowsThatCannotRestOnAnAbsenceAreAppendedBesideOthers(String query) throws Exception {
+        String table = newTable();
+        Dataset<Row> rows = spark.sql(query.formatted(table)).localCheckpoint();
+        appendOutside(table, 4, "d");
+
+        rows.write().insertInto(table);
+
+        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7, 8);
+    }
+
+    @Test
+    void aJobClaimsRowsAndMergesItsResultsBesideOthersAppends() throws Exception {
+        String table = newTable();
+        assertThat(spark.table(table).collectAsList()).hasSize(4);
+        sql("UPDATE " + table + " SET part = 'running' WHERE id = 3");
+        appendOutside(table, 4, "d");
+        programsList(3);
+
+        sql("MERGE INTO " + table + " t USING listed s ON t.id = s.id WHEN MATCHED THEN UPDATE SET part = 'done'");
+
+        assertThat(number("SELECT id FROM " + table + " WHERE part = 'done'")).isEqualTo(3);
+    }
+
+    @Test
+    void aJobEmptiesTheTableAndPutsBackWhatItCollected() {
+        String table = newTable();
+        Dataset<Row> rows = UntracedRowsTest.Trip.LIST.of(spark.table(table).distinct());
+        sql("TRUNCATE TABLE " + table);
+
+        overwrite(table, rows);
+
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7);
     }
 
     @Test
