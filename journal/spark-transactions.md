@@ -29,7 +29,9 @@ An upsert is let through to appended rows only if its source holds one version. 
 The twin that merely copies those rows has the same plan, and needs `readVersion = none`.
 
 An append has no files to judge by. If its rows met the table in a join, they may be keys that were found absent, so it is serializable from that read. A plain copy
-of the table's rows is not. The job's own deletes never stop it, and after them neither do others' appends: the rows may be their only copy.
+of the table's rows is not. At first any second input counted, which stopped an inner join or a union beside every appender. Now the rows must also have passed a step that is not on a short list of
+monotonic ones, so an unknown step still counts. A stream's batch is exempt, as the statement's own read is: a `foreachBatch` that looked up its target and appended died at the first append by another.
+The job's own deletes never stop it, and after them neither do others' appends: the rows may be their only copy.
 
 ## Collected rows
 
@@ -39,6 +41,7 @@ Nothing ties a list to its read, so a guard can only suspect. What changed, and 
 | --- | --- | --- |
 | An old list, after the table was read again | A repeated read ends the old one only after a write or a refusal | A job that polls, and then overwrites from the newest list. Its retry passes |
 | The application's own append, by an overwrite | Its inserts count until it repeats the read | Collect, insert, overwrite with other rows |
+| Its own update, delete or merge, by an overwrite | The same, unless it has deleted all that the overwrite replaces | Collect, update, overwrite with other rows |
 | An append, by `NOT IN` over a list | The check of rewritten files, as for a checkpoint | A list from elsewhere that matches an appended row |
 | A deleted row, brought back by a `MERGE` that only inserts | Checked as any `MERGE` | A list of required keys, after another's delete |
 | A key that was found absent, appended after another's merge | The next plain append is checked against merges | An unrelated append. Checking every later one [stopped jobs for ever](bugs/spark-append-refused-on-suspicion.md) |
@@ -46,8 +49,15 @@ Nothing ties a list to its read, so a guard can only suspect. What changed, and 
 One spelling remains: `NOT IN` with literals, on a column that the program has collected (a4). To judge all literals by their effect would refuse
 `SELECT` and then `DELETE … WHERE customer = 5` whenever that customer has a new row. To judge none loses a4's row. It only ever leads to a `conflict`.
 
-Still unguarded without a `readVersion`: a list that is kept past a write and a repeated read; the application's own updates and deletes; a plain append of a collected key
-that a plain append has added meanwhile. Each is the normal course of a loop.
+Three cases stay unguarded without a `readVersion`, since each has the calls of an ordinary job:
+
+| Unguarded | The job that a guard would stop |
+| --- | --- |
+| A list that is kept past a write and a repeated read | Any loop that reads and overwrites |
+| A `MERGE` of collected rows over the application's own update or delete | One that claims rows by an `UPDATE` and merges its results, or deletes keys and inserts their successors |
+| An append of an absent key beside a plain append. `serializable` guards it against other writers | One that reads a watermark and appends beside appenders |
+
+The job that claims rows was at first refused once anyone had appended, since its own `UPDATE` might have moved the appended rows. The check now asks which files such commits removed.
 
 ## How a statement states things
 

@@ -67,8 +67,9 @@ A repeated header follows the same rule: it is skipped if a column could not hol
 No mark inside a row can replace the header's: two text columns have four spellings of emptiness, and need all four. With one column, the marked header is also that of a writer that quotes everything, so the file is read ahead until the first needless quote.
 Blank lines at the end of any other file of one column are no rows. That drops, and counts, a last null from DuckDB or pyarrow; refusing them would refuse most lists that are typed by hand.
 
-Quotes follow RFC 4180 between tabs too. So a letter with indented lines is one cell, and so are two stray quotes around rows whose other cells are all empty: the bytes are the same, and `--quotes none` reads the other way.
-A cell that holds a whole row's separators inside its lines is still refused, which joins nothing.
+Between tabs, a letter with indented lines and two stray quotes around rows whose other cells are all empty are the same bytes. Reading them by RFC 4180 was tried first, and silently joined rows that 307fced9 had refused.
+So a file is refused, naming `--quotes none` and `--quotes doubled`, if a quoted cell's lines are all whole rows too and nothing else shows that its writer quotes. No cell's words count, so a stack trace in a file of two columns may need the option.
+A cell that holds a whole row's separators inside its lines is always refused.
 
 `CsvReader` replaced both parsers. Jackson's escape character also acts outside quotes and turns `\n` into a line break, while Spark writes `C:\new` bare. A test that prints random texts under random names and loads them back passed 1,500 results.
 

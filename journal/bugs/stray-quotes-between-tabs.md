@@ -1,6 +1,6 @@
 # Two stray quotes in a file of tabs could join rows
 
-Ended by a rule. Breaks W3.
+Fixed. Breaks W3.
 
 **Found by** the author, while [narrowing a guard](clean-text-files-refused.md).
 
@@ -9,11 +9,12 @@ So did two rows whose second starts with the closing value and is otherwise empt
 
 **Cause.** Those are the very bytes that a spreadsheet saves for one cell with indented lines, and that reading was taken.
 
-**Fix.** Quotes follow RFC 4180, and `--quotes none` reads a file whose writer quotes nothing: [the rule for rows](../text-cells.md#rows-which-lines-are-data).
+**Fix.** A file with both readings is refused until `--quotes` names one: [the rule for rows](../text-cells.md#rows-which-lines-are-data).
 
-**Test.** In `WholeFileTest`: `quotesMeanWhatTheOptionSays` and `aQuotedCellBetweenTabsMayHaveIndentedLines`.
+**Test.** In `WholeFileTest`: `strayQuotesInTheLastColumnJoinNoRows`, `quotesMeanWhatTheOptionSays` and `aQuotedCellBetweenTabsMayHaveIndentedLines`.
 
-**Cost.** Without the option, two stray quotes around rows whose other cells are empty make one cell, as RFC 4180 says.
+**Cost.** A file of two columns whose only quoted cells have lines indented by one tab needs `--quotes doubled`.
 
 **Tried and failed.** Refusing every indented cell refused clean exports, such as a letter or a stack trace in the last column.
 Exempting lines that look like Java's or JavaScript's stack frames joined rows such as `at the gate (10:30:15)`, and still refused letters.
+Following RFC 4180 without an option joined all such rows.
