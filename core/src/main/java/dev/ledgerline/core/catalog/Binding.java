@@ -9,6 +9,7 @@ public final class Binding {
     private final Placement placement;
     private volatile @Nullable Published published;
     private volatile boolean hasEnded;
+    private volatile boolean isRenewed;
 
     private record Published(Catalog catalog, CatalogRecord record) {}
 
@@ -74,6 +75,15 @@ public final class Binding {
             return false;
         }
         return true;
+    }
+
+    /** Makes sure, once, that the record has both its copies. Its publisher may have died between them. */
+    public void renewRecord() {
+        Published own = published;
+        if (own != null && !isRenewed) {
+            own.catalog().renew(own.record());
+            isRenewed = true;
+        }
     }
 
     /** Like {@link #isInForce}, for a caller that has written nothing. */

@@ -9,11 +9,14 @@ import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The records of a store's names. Each is created if absent and never changed, so the store decides every race for a
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
     public static final String FOLDER = "_catalog/";
 
+    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
     private static final Pattern TABLE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final Pattern NUMBER = Pattern.compile("\\d{12}(-copy)?");
     /** Each record has a second copy, since its loss would give the name back to the table before. */
@@ -148,9 +152,23 @@ public final class Catalog {
             if (winner == null) {
                 throw LedgerlineException.busy("The catalog of " + name + " is being removed. Try again.");
             }
-            Envelope.CATALOG.create(root, nameOf(name, next.number()) + COPY, winner);
+            try {
+                Envelope.CATALOG.create(root, nameOf(name, next.number()) + COPY, winner);
+            } catch (StoreException e) {
+                LOG.debug("The audit of {} will copy its record: {}", name, e.detail());
+            }
             return winner;
         });
+    }
+
+    /** Stores whichever of a record's two copies is absent, if the other is there. */
+    void renew(CatalogRecord record) {
+        String first = nameOf(record.name(), record.number());
+        for (String object : List.of(first, first + COPY)) {
+            if (root.size(object) < 0 && record.equals(fetchEither(record.name(), record.number(), false))) {
+                Envelope.CATALOG.create(root, object, record);
+            }
+        }
     }
 
     /** Whether {@code record} has no successor, and is still the same: an emptied store has no successor either. */

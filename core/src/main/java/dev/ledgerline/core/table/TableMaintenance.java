@@ -116,6 +116,10 @@ final class TableMaintenance {
                 table.head().auditAsUsual();
                 return true;
             });
+            ifLeading("catalog upkeep", leader -> {
+                table.binding().renewRecord();
+                return true;
+            });
         }
     }
 

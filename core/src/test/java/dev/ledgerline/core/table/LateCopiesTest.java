@@ -218,6 +218,22 @@ class LateCopiesTest {
     }
 
     @Test
+    void theAuditCopiesARecordWhosePublisherCouldNot() {
+        sequencer.table().drop();
+        String record = Catalog.nameOf(NAME, 2);
+        sequencer.store.at(0, Kind.CREATED.of(record), this::failFromNowOn);
+        String id = sequencer.ledger.create(NAME, Cluster.DEFINITION).id();
+        sequencer.store.heal();
+        assertThat(sequencer.store.size(record + "-copy")).isNegative();
+
+        cluster.clock.advance(Duration.ofMinutes(1));
+        sequencer.ledger.tidy();
+        sequencer.store.delete(List.of(record));
+
+        assertThat(cluster.start("later").table().id()).isEqualTo(id);
+    }
+
+    @Test
     void ifItFailsBeforeTheirSlotsAreConfirmedTheirRepeatsAreAnswered() {
         Runnable failAtOnce =
                 () -> sequencer.store.at(0, Kind.CREATED.of("log/"), () -> sequencer.store.failAlways(step -> true));
