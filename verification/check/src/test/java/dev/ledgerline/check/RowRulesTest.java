@@ -33,6 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Small histories of real rows, each with one thing wrong. */
 class RowRulesTest {
     private static final long RETENTION = 1_000;
+    private static final String NOT_REPEATED =
+            "The folder lacks the file a.parquet of this write. This attempt to commit was not sent.";
     private static final Row FIRST = new Row(1, 1);
     private static final Row REVISED = new Row(1, 2);
 
@@ -213,6 +215,40 @@ class RowRulesTest {
         assertThat(broken()).containsExactly(Promise.SOUND);
         events.add(new Backdated(start + 1, start + 2));
         assertThat(broken()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "APPEND,   true,  true,  true,  true",
+        "OPTIMIZE, true,  true,  true,  true",
+        "MERGE,    true,  true,  true,  false",
+        "APPEND,   false, true,  true,  false",
+        "APPEND,   true,  false, true,  false",
+        "APPEND,   true,  true,  false, false"
+    })
+    void aWriterGivesUpAtOnceOnlyIfItMayHaveLostBothAFileAndAReply(
+            Verb verb, boolean backdated, boolean fault, boolean namesFile, boolean excused) {
+        events.add(failure(verb, 10, 6, namesFile ? NOT_REPEATED : "The write may have happened."));
+        if (backdated) {
+            events.add(new Backdated(time + 1, time + 2));
+        }
+        if (fault) {
+            events.add(new Fault(time + 3, time + 4, "kill", "a", false));
+        }
+        assertThat(broken()).isEqualTo(excused ? Set.of() : Set.of(Promise.SOUND));
+    }
+
+    @Test
+    void aWriterThatGaveUpMustStillNotLandTwiceOrWithoutItsFile() {
+        RowWork repeat = append.again();
+        events.add(new Command(time, time + 10, repeat, 6, Question.NONE, List.of(), NOT_REPEATED));
+        events.add(new Backdated(time + 1, time + 2));
+        events.add(new Fault(time + 3, time + 4, "kill", "a", false));
+        assertThat(broken()).isEmpty();
+
+        events.add(new RowVersion(2, time + 5, repeat.author(), List.of("file 2"), List.of()));
+        events.add(new Gone(time + 6, "file 2"));
+        assertThat(broken()).containsExactlyInAnyOrder(Promise.ROWS_ONCE, Promise.ROW_FILES);
     }
 
     /** The command begins at version 1, just as version 2 removes its file. */

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The promises about real rows. Each version names the command that made it, so the log gives the order to replay in. */
 final class RowRules {
@@ -43,6 +44,9 @@ final class RowRules {
 
     private static final Pattern ABANDONED =
             Pattern.compile("[Mm]erge \\S+ was abandoned|no open merge|has ended the merge");
+
+    private static final Pattern NOT_REPEATED =
+            Pattern.compile("lacks the file \\S+ of this write.*This attempt to commit was not sent");
 
     private static final String EXPIRED = "is older than the table's retention";
 
@@ -168,6 +172,7 @@ final class RowRules {
         int status = command.status();
         if (status == Command.KILLED
                 || (status == CONFLICT && (metRival(command) || metOpenMerge(command) || metBackdatedNote(command)))
+                || (status == OUTCOME_UNKNOWN && lostItsReplyAndAFile(command))
                 || ((status == TRY_LATER || status == OUTCOME_UNKNOWN) && couldNotBeServed(command))) {
             return true;
         }
@@ -209,12 +214,22 @@ final class RowRules {
                         .anyMatch(note -> note.start() <= command.end() && note.end() >= command.start());
     }
 
+    /** A writer that lacks a file must not repeat its commit, so it cannot learn what became of an unanswered attempt. */
+    private boolean lostItsReplyAndAFile(Command command) {
+        return metBackdatedNote(command)
+                && faultsDuring(command).findAny().isPresent()
+                && NOT_REPEATED.matcher(command.said()).find();
+    }
+
     /** The loss of one coordinator is no cause, since a command goes on to the next. */
     private boolean couldNotBeServed(Command command) {
         boolean keptTrying = command.end() - command.start() >= PATIENCE_MICROS;
+        return faultsDuring(command).anyMatch(fault -> fault.total() || keptTrying);
+    }
+
+    private Stream<Fault> faultsDuring(Command command) {
         return history.all(Fault.class).stream()
-                .filter(fault -> fault.start() <= command.end() && fault.end() >= command.start())
-                .anyMatch(fault -> fault.total() || keptTrying);
+                .filter(fault -> fault.start() <= command.end() && fault.end() >= command.start());
     }
 
     private boolean metExpiredVersion(Command command) {
