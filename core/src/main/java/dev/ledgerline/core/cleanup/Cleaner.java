@@ -66,7 +66,7 @@ public final class Cleaner {
         Cleanup before = state.upkeep().cleanup();
         FloorCheck check = new FloorCheck(table, state);
         Optional<RootName> floor = expiredRoots(state)
-                .takeWhile(root -> root.slot() > before.floorSlot())
+                .takeWhile(root -> root.slot() > before.floorSlot() && root.slot() <= Holds.highestFloor(table, state))
                 .filter(check::isSound)
                 .findFirst();
         Cleanup wanted = new Cleanup(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.Catalog;
@@ -30,6 +31,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A store that release 0.3 wrote, whose coordinator was killed. {@code plain} has one commit, {@code dropped} was
@@ -175,6 +178,45 @@ public class MigrationTest {
 
         assertServesOldTables(start());
         assertThat(add(start(), "plain", "anew")).isEqualTo(2);
+    }
+
+    @ParameterizedTest(name = "in slot {0}")
+    @ValueSource(ints = {3, 4, 6, 8})
+    void aSlotThatLandedLateFromAnEarlierLogOfTheFolderIsNoPartOfTheTable(int number) {
+        MemoryStore objects = store.objects();
+        String slot = "/_ledgerline/" + Log.nameOf(number);
+        objects.create("plain" + slot, ByteBuffer.wrap(objects.read("reused" + slot)));
+        Ledger ledger = start();
+        assertServesOldTables(ledger);
+
+        for (int version = 2; version < 12; version++) {
+            assertThat(add(ledger, "plain", "file-" + version)).isEqualTo(version);
+            assertThat(describe("plain").liveFiles()).isEqualTo(version);
+        }
+        assertThat(start().table("plain").verify().problems()).isEmpty();
+    }
+
+    @Test
+    void aDroppedTableInTheSameLogIsKeptForItsOwnRetention() {
+        List<String> held = store.objects().list("reused/_ledgerline/log/", "", 100);
+        Ledger ledger = start();
+        ledger.table("reused").alter(new TableChange(null, Duration.ofSeconds(10)));
+
+        outliveRetention(ledger, "reused", "before");
+        assertThat(store.objects().names()).containsAll(held);
+
+        clock.advance(FOR_GOOD.multipliedBy(2));
+        outliveRetention(ledger, "reused", "after");
+        assertThat(held).anyMatch(slot -> store.size(slot) < 0);
+    }
+
+    private void outliveRetention(Ledger ledger, String table, String prefix) {
+        for (int i = 0; i < 8; i++) {
+            add(ledger, table, prefix + i);
+            ledger.table(table).checkpoint(false);
+            clock.advance(Duration.ofHours(1));
+            ledger.tidy();
+        }
     }
 
     @Test
