@@ -21,7 +21,12 @@ public record Placement(@Tag("l") String location, @Tag("i") String incarnation)
 
     /** For a new table. Only the first of a name gets the folder of that name. */
     public static Placement of(String name, boolean isFirstUse, String incarnation) {
-        return new Placement(isFirstUse ? name : name + SEPARATOR + incarnation, incarnation);
+        return new Placement(isFirstUse ? name : prefixOfLaterFolders(name) + incarnation, incarnation);
+    }
+
+    /** What the folders of all but the first table of this name begin with. */
+    public static String prefixOfLaterFolders(String name) {
+        return name + SEPARATOR;
     }
 
     /** The same with an incarnation that nobody has used. */

@@ -22,7 +22,7 @@ record MisplacedFiles(Store root, TableLog table) {
     /** @param namesTable whether the request gave the table's id. Its writer may have asked for that alone */
     void requireNone(Change change, boolean namesTable) {
         CatalogRecord record = table.binding().record();
-        if (record == null || record.formerLocations().isEmpty()) {
+        if (record == null) {
             return;
         }
         List<Store> former = Stream.concat(record.formerLocations().stream(), Stream.of(record.name()))
@@ -30,6 +30,9 @@ record MisplacedFiles(Store root, TableLog table) {
                 .filter(location -> !location.equals(table.binding().placement().location()))
                 .map(root::under)
                 .toList();
+        if (former.isEmpty()) {
+            return;
+        }
         List<String> paths = sample(change, namesTable ? 1 : MOST_LOOKED_FOR);
         table.storage().fetchSideBySide(paths.size(), i -> requirePlaced(paths.get(i), former));
     }

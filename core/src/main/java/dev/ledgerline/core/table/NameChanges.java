@@ -21,9 +21,7 @@ import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -305,24 +303,13 @@ final class NameChanges {
     /** Refuses to make an empty table in the place of one that somebody has copied into the store. */
     private boolean isVacant(String name) {
         FolderLogs folder = new FolderLogs(root.under(name));
-        if (folder.logs().stream().anyMatch(incarnation -> hasCommits(name, new Placement(name, incarnation)))) {
+        if (folder.logs().stream()
+                .anyMatch(incarnation -> finder.unnamed().hasCommits(name, new Placement(name, incarnation)))) {
             throw catalog.newest(name) != null
                     ? new TableEndedException(name)
-                    : LedgerlineException.badRequest(finder.unnamedLogIn(name) + " No table was created.");
+                    : LedgerlineException.badRequest(finder.unnamed().remedy(name, name) + " No table was created.");
         }
         return !folder.hasOldLog();
-    }
-
-    /** False for what a create leaves that died or is under way, and for a late write into a folder that was removed. */
-    private boolean hasCommits(String name, Placement placement) {
-        TableLog found = TableLog.open(root, Binding.unpublished(name, placement), resources);
-        try {
-            TableState state = found.history().newest(List.of(), Set.of());
-            return state.exists() && state.version() > 0;
-        } catch (LedgerlineException e) {
-            requireDamage(e);
-            return found.log().isStored(0);
-        }
     }
 
     /** Deletes a prepared log that has lost the race for its record. Nothing names it, so a failure costs only room. */

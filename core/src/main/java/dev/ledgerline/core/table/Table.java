@@ -32,6 +32,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.vacuum.Vacuum;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -298,7 +299,9 @@ public final class Table {
             if (!on.table.head().isStopped()) {
                 on.table.current();
             }
-            return report;
+            List<String> problems = new ArrayList<>(report.problems());
+            problems.addAll(finder.unnamed().putBack(on.table));
+            return new VerifyReport(report.version(), report.files(), report.objects(), problems);
         });
     }
 

@@ -5,7 +5,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
-import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.disk.Resources;
@@ -101,19 +100,17 @@ final class TableFinder {
 
     /** @param newest the name's record, if it has one */
     LedgerlineException notFound(String name, @Nullable CatalogRecord newest) {
-        String hint = "";
-        if (newest != null) {
-            hint = " It was dropped. While its folder or a backup is left, `ledgerline recover` brings it back.";
-        } else if (!new FolderLogs(root.under(name)).logs().isEmpty()) {
-            hint = " " + unnamedLogIn(name);
-        }
+        String hint = newest != null
+                ? " It was dropped. While its folder or a backup is left, `ledgerline recover` brings it back."
+                : unnamed()
+                        .findFolder(name)
+                        .map(folder -> " " + unnamed().remedy(name, folder))
+                        .orElse("");
         return LedgerlineException.notFound("There is no table named " + name + "." + hint);
     }
 
-    String unnamedLogIn(String name) {
-        return ("The folder %s holds a log that the store's catalog does not name. If it is a whole copy of a table,"
-                        + " make it one with `ledgerline recover %s --from %s`. Otherwise remove it.")
-                .formatted(root.under(name).location(), name, root.location());
+    UnnamedLogs unnamed() {
+        return new UnnamedLogs(root, resources);
     }
 
     /** The wanted names that tables have, in order. It reads no other table. */

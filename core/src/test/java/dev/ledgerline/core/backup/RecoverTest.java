@@ -381,6 +381,50 @@ class RecoverTest {
     }
 
     @Test
+    void inANewStoreTooAWriterThatKeepsTheNamesFolderIsRefused() {
+        Node elsewhere = site.start("elsewhere");
+        elsewhere.recover(FREE);
+        site.put("elsewhere/t/late", "rows");
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> elsewhere.commit(Edit.add("late", 4), CommitOptions.NONE))
+                .hasMessageContaining(elsewhere.info().location());
+        assertThat(elsewhere.contents()).isEqualTo(backedUp);
+    }
+
+    @Test
+    void aLaterTablesFolderInANewStoreIsNamedWithTheRemedy() {
+        node.recover(REPLACE);
+        String copy = node.folder().replace("served/", "elsewhere/");
+        site.copy(node.folder(), copy);
+        Node elsewhere = site.start("elsewhere");
+
+        assertRefused(ErrorCode.NOT_FOUND, elsewhere::info).hasMessageContaining("recover t --from memory/" + copy);
+        elsewhere.recover(FREE, copy);
+        assertThat(elsewhere.contents()).isEqualTo(backedUp);
+    }
+
+    @Test
+    void verifyNamesAnEarlierTablesFolderThatWasPutBackUntilItIsRecovered() {
+        Map<String, String> earlier = node.contents();
+        site.copy("served/t/", "by-hand/");
+        node.table().drop();
+        node.create().append("next");
+        assertThat(node.table().verify().problems()).isEmpty();
+
+        site.remove("served/t/");
+        site.copy("by-hand/", "served/t/");
+
+        Node restarted = site.start();
+        assertThat(restarted.table().verify().problems())
+                .singleElement()
+                .asString()
+                .contains("recover t --from memory/served/t --replace");
+        restarted.recover(REPLACE, "served/t");
+        assertThat(restarted.contents()).isEqualTo(earlier);
+        assertThat(restarted.table().verify().problems()).isEmpty();
+    }
+
+    @Test
     void aDroppedTableIsRecoveredFromItsOwnFolder() {
         Map<String, String> dropped = node.contents();
         node.table().drop();
