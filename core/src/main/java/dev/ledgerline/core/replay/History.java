@@ -137,9 +137,20 @@ public final class History {
 
     /** Like {@link #at}, but always from the store's roots as they are now. */
     public TableState replayTo(TableState head, long version, Set<RunId> found) {
+        return fromRootBefore(head, version, found, replay -> replay.toVersion(head, version));
+    }
+
+    /** Like {@link #replayTo}, but stores no runs of its own. Returns null if the tail then grows too long to hold. */
+    public @Nullable TableState unfoldedAt(TableState head, long version) {
+        TableState state = fromRootBefore(head, version, Set.of(), replay -> replay.unfoldedTowards(head, version));
+        return state.createdSlot() == head.createdSlot() && state.version() == version ? state : null;
+    }
+
+    private TableState fromRootBefore(
+            TableState head, long version, Set<RunId> found, Function<Replay, TableState> run) {
         return avoiding(head.upkeep().damaged(), found, avoided -> {
             TableState base = base(() -> roots.atOrBefore(head.createdSlot(), version), avoided);
-            return new Replay(storage, log, Transitions.avoiding(storage, avoided), base).toVersion(head, version);
+            return run.apply(new Replay(storage, log, Transitions.avoiding(storage, avoided), base));
         });
     }
 

@@ -89,13 +89,25 @@ public final class Replay {
 
     /** @param slots those after this replay's state */
     TableState toVersion(TableState head, long version, SlotReader slots) {
+        return readUntil(slots, isAt(head, version), slot -> apply(slot, lastVersionIn(slot, head, version)));
+    }
+
+    /** Like {@link #toVersion}, but folds nothing, and stops short of the version where the tail grows too long to hold. */
+    TableState unfoldedTowards(TableState head, long version) {
         return readUntil(
-                slots,
-                // A late fence in the freed slot of the creation would leave the table that was dropped before it.
-                at -> at.slot() >= head.createdSlot()
-                        && at.createdSlot() == head.createdSlot()
-                        && at.version() >= version,
-                slot -> apply(slot, slot.number() > head.createdSlot() ? version : Long.MAX_VALUE));
+                slotsUpTo(head),
+                isAt(head, version).or(at -> at.layout().tailBytes() > affordableTailBytes),
+                slot -> step(slot, lastVersionIn(slot, head, version)));
+    }
+
+    /** A late fence in the freed slot of the creation would leave the table that was dropped before it. */
+    private static Predicate<TableState> isAt(TableState head, long version) {
+        return at ->
+                at.slot() >= head.createdSlot() && at.createdSlot() == head.createdSlot() && at.version() >= version;
+    }
+
+    private static long lastVersionIn(Slot slot, TableState head, long version) {
+        return slot.number() > head.createdSlot() ? version : Long.MAX_VALUE;
     }
 
     /** Folds nothing, so the state grows until it is {@code enough} or has the version of {@code head}. */

@@ -24,6 +24,7 @@ final class Damage {
     private final MemoryStore objects;
     private final List<String> rebuildable = new ArrayList<>();
     private final Set<String> spoiled = new HashSet<>();
+    private final Set<String> deleted = new HashSet<>();
     private final Set<String> neededByFloor = new HashSet<>();
     private final Set<List<Object>> creating = new HashSet<>();
     private long createdSlot;
@@ -80,7 +81,10 @@ final class Damage {
         int offset = world.random.nextInt((int) objects.size(name));
         world.scheduler.note("spoils " + name);
         switch (world.random.nextInt(3)) {
-            case 0 -> objects.delete(names);
+            case 0 -> {
+                objects.delete(names);
+                deleted.add(victim);
+            }
             case 1 -> objects.truncate(name, offset);
             default -> objects.flipBit(name, offset);
         }
@@ -94,12 +98,20 @@ final class Damage {
         assertThat(objects.size(world.truth.folder() + rootName))
                 .as("the root of the announced floor")
                 .isPositive();
-        assertThat(neededBy(rootName)).as("what the announced floor needs").noneMatch(spoiled::contains);
+        assertThat(neededBy(rootName)).as("what the announced floor needs").noneMatch(this::isSpoiled);
+    }
+
+    /** A later term may write a deleted root again. It is then whole, and what it names is checked like any other's. */
+    private boolean isSpoiled(String victim) {
+        boolean isWrittenAgain = victim.startsWith("checkpoints/")
+                && deleted.contains(victim)
+                && objects.size(world.truth.folder() + victim) >= 0;
+        return spoiled.contains(victim) && !isWrittenAgain;
     }
 
     private Set<String> neededBy(String rootName) {
         Set<String> needed = new HashSet<>(Set.of(rootName));
-        TableState root = spoiled.contains(rootName)
+        TableState root = isSpoiled(rootName)
                 ? null
                 : Envelope.ROOT.read(objects, world.truth.folder() + rootName, TableState.class);
         if (root != null) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -80,7 +79,6 @@ class MissedCheckpointsTest {
     }
 
     @Test
-    @KnownBug("roots-owed-by-a-successor")
     void alsoThoseThatASuccessorStillOwedWhenItEnded() {
         try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
             successorThatOwesRoots(cluster);
@@ -90,6 +88,32 @@ class MissedCheckpointsTest {
             writeAllDue(c);
 
             assertThat(rootVersions(c)).contains(3L, 6L, 9L);
+            Node fresh = cluster.start();
+            for (long version = 0; version <= cluster.model.version(); version++) {
+                assertThat(fresh.files(At.version(version))).isEqualTo(cluster.model.at(version));
+            }
+        }
+    }
+
+    @Test
+    void thoseBeforeARepairCostALaterTermOneTryAndNoRoom() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            successorThatOwesRoots(cluster);
+            cluster.objects("checkpoints/")
+                    .forEach(root -> cluster.store.objects().damage(root, bytes -> Arrays.copyOf(bytes, 20)));
+            Node repairer = cluster.start();
+            commit(cluster, repairer, 1);
+            writeAllDue(repairer);
+            Node later = cluster.start();
+            commit(cluster, later, 1);
+            assertThat(later.table().log().head().peek().upkeep().repairedSlot())
+                    .isPositive();
+            List<String> stored = cluster.objects("");
+
+            assertThat(later.ledger.checkpointDue()).isTrue();
+            assertThat(later.ledger.checkpointDue()).isFalse();
+
+            assertThat(cluster.objects("")).isEqualTo(stored);
         }
     }
 
