@@ -1,0 +1,43 @@
+# What format 3 costs the main job
+
+Format 3 put a catalog and [new checks](checking-the-log.md) on the paths of commits and reads. Their requests had been counted on a fake store, but never timed at full size.
+
+Release 0.3 (`307fced9`) and the new build ran `bench job --warm-up 60s --duration 100s` in turn, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else.
+Each wrote its own table of 60M files, and ran its own load generator, whose heap was capped at a fifth of the 128 GiB. Figures are run by run, and times are in milliseconds.
+
+## The distant store
+
+MinIO's data and the coordinators' local directories were in `/dev/shm`. All 16,726 answers of each run were right.
+
+| | `307fced9` | `77cdd867` |
+| --- | --- | --- |
+| small plans, worst class, p50 | 37, 33, 33 | 75, 72, 72 |
+| …p99 | 2,220, 86, 86 | 153, 152, 152 |
+| commits, p50 | 257, 252, 247 | 284, 283, 283 |
+| …p99 | 484, 484, 494 | 496, 518, 504 |
+| older versions, slowest of 93 | 4,796, 123, 172 | 179, 152, 179 |
+| merge, s | 9.2, 7.0, 7.4 | 9.7, 9.1, 9.1 |
+| …its plan and commit, s | 3.2, 2.6, 2.7 | 3.1, 2.7, 2.7 |
+| peak RSS, MiB | 921, 899, 893 | 925, 908, 909 |
+| longest small plan in the warm-up, s | 67, 50, 52 | 54, 44, 42 |
+| the machine's wait for its host's processors, s | 83, 10, 18 | 13, 1, 1 |
+
+The first run of 0.3 was short of processors, and its warm-up's backlog lasted into the measured time.
+
+### Why plans took twice as long
+
+The slowest 1% of each class of small plan spent 113 to 159 ms in the phase `proof`, against 18 to 45 in the two calm runs of 0.3. The first guess was that a round is the slowest of three requests.
+A model of the proof alone, with the relay's times and 17 plans a second, showed that this explains less than half of the rise in the median.
+
+The rest is in the catalog's check, which asks for the size of a record that is absent. On S3, a HEAD that finds nothing is followed by a GET, to tell why. So a read is two round trips and a commit three.
+The fake store counts that as one request. Also, a waiting read no longer starts further rounds until the first is overdue.
+
+| The proof, modelled | p50 | p99 | A plan for one identifier, measured |
+| --- | --- | --- | --- |
+| 0.3: one request, with further rounds while anyone waits | 26 | 53 | 29 to 31, 61 to 65 |
+| `77cdd867`: three requests, one of them two round trips | 65 | 151 | 70 to 72, 145 to 152 |
+| Three requests of one round trip | 44 | 118 | |
+| …with further rounds, for 2.2 times the requests | 45 | 83 | |
+| …and each fact settled by its own first answer | 40 | 70 | |
+
+The merge's further two seconds lie in its tasks, and were not traced.
