@@ -137,7 +137,10 @@ public final class Catalog {
      */
     public CatalogRecord publish(@Nullable CatalogRecord last, CatalogRecord next) {
         String name = next.name();
-        if (next.number() != (last == null ? 0 : last.number() + 1)) {
+        if (last != null && !last.name().equals(name)) {
+            throw new CorruptException(
+                    nameOf(last.name(), last.number()), "the log that it names is a copy, which ended as " + name);
+        } else if (next.number() != (last == null ? 0 : last.number() + 1)) {
             throw new CorruptException(nameOf(name, next.number()), "it does not follow the record in force");
         }
         return IoClass.LOG.call(() -> {

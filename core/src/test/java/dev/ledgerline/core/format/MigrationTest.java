@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -178,6 +179,23 @@ public class MigrationTest {
 
         assertServesOldTables(start());
         assertThat(add(start(), "plain", "anew")).isEqualTo(2);
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aSealedFolderThatIsCopiedUnderAnotherNameEndsNoTable() {
+        start().table("plain").drop();
+        MemoryStore dropped = store.objects();
+        stopAll();
+        store = new FaultyStore(oldStore());
+        dropped.list("plain/", "", 100)
+                .forEach(name -> store.create(name.replace("plain/", "copy/"), ByteBuffer.wrap(dropped.read(name))));
+
+        start().migrate();
+
+        assertRefused(ErrorCode.CORRUPT, () -> describe("copy")).hasMessageContaining("recover");
+        start().table("copy").drop();
+        assertServesOldTables(start());
     }
 
     @ParameterizedTest(name = "in slot {0}")
