@@ -66,48 +66,71 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 
 ## Open, wholly or in part
 
+Some are [known issues](../../docs/known-issues.md), and the others lie outside the [fault model](../../docs/promises.md#limits).
+
 | Bug | Listed as |
 | --- | --- |
-| [Spark rows that had lost their origin counted as new rows](spark-rows-that-lose-their-origin.md) | clients/06 |
-| [A plain append did not conflict on what its checkpointed rows read](spark-append-forgets-what-a-checkpoint-read.md) | clients/07 |
 | [Readers built on Arrow gave other years for far INT96 timestamps](far-int96-timestamps.md) | formats/05 |
 | [Damage deep in a long reply breaks that reply off](deep-damage-breaks-one-reply.md) | operator/06 |
 | [Hung tables took all of the store's connections](hung-tables-took-all-connections.md) | record/03 |
 | [On MinIO, a sequencer that stops amid a slot's upload stopped its table for 30 s](half-sent-slot-locks-minio.md) | record/04 |
-| [A copy that was held up past `keyRetention` was applied twice](copy-older-than-its-key.md) | record/07 |
-| [A Spark MERGE or DELETE from a checkpoint of its target deleted later appends](spark-checkpoint-merge-deleted-appends.md) |  |
-| [A Spark UPDATE or DELETE failed on an aggregate that is correlated by an inequality](spark-aggregate-correlated-by-an-inequality.md) |  |
-| [A Spark statement that finds what a checkpoint lacks can reach later appends](spark-absence-by-an-outer-join.md) |  |
 | [A `write` token can have any file in a table's folder deleted](write-token-can-have-files-deleted.md) |  |
-| [A backup that replaced a served table's folder got commits behind a hole](replaced-folder-went-unnoticed.md) |  |
 | [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md) |  |
-| [A paused sequencer's slot could land in the log of the next table, if the folder was removed](late-slot-in-a-removed-folder.md) |  |
-| [A table's folder that is copied into a running store can be taken over half copied](half-copied-folder.md) |  |
 | [A writer can take the room that a full store's ballast has made](writers-take-the-ballast.md) |  |
 | [After a set-back, versions whose files vacuum took are still planned](vacuumed-versions-are-planned-after-a-set-back.md) |  |
-| [Cleanup can reach the next table if a dropped table's folder is removed](cleanup-in-a-folder-that-is-being-removed.md) |  |
 | [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md) |  |
 | [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md) |  |
 | [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md) |  |
 | [PyIceberg fails on a file with a column that the table lacks](pyiceberg-extra-column.md) |  |
 | [PyIceberg reads a null list of structs as an empty one](pyiceberg-null-lists.md) |  |
 | [Some stale Spark rows still pass for new ones](spark-stale-rows-that-pass-for-new.md) |  |
+| [With one clock, a wrong one ends retention early](only-clock-is-wrong.md) |  |
+| [An emptied table whose files lie elsewhere cannot be restored after a takeover](emptied-table-of-files-elsewhere.md) |  |
+| [Roots that a successor owed were left out](roots-owed-by-a-successor.md) |  |
+| [PyIceberg's `LIKE` fails on a categorical column](pyiceberg-like-on-categoricals.md) |  |
+
+## Fixed with format 3
+
+The sections above the list of open bugs describe release 0.3.0.
+
+| Bug | Listed as |
+| --- | --- |
+| [Spark rows that had lost their origin counted as new rows](spark-rows-that-lose-their-origin.md) | clients/06 |
+| [A plain append did not conflict on what its checkpointed rows read](spark-append-forgets-what-a-checkpoint-read.md) | clients/07 |
+| [A copy that was held up past `keyRetention` was applied twice](copy-older-than-its-key.md) | record/07 |
+| [A Spark MERGE or DELETE from a checkpoint of its target deleted later appends](spark-checkpoint-merge-deleted-appends.md) |  |
+| [A Spark UPDATE or DELETE failed on an aggregate that is correlated by an inequality](spark-aggregate-correlated-by-an-inequality.md) |  |
+| [A Spark statement that finds what a checkpoint lacks can reach later appends](spark-absence-by-an-outer-join.md) |  |
+| [A backup that replaced a served table's folder got commits behind a hole](replaced-folder-went-unnoticed.md) |  |
+| [A paused sequencer's slot could land in the log of the next table, if the folder was removed](late-slot-in-a-removed-folder.md) |  |
+| [A table's folder that is copied into a running store can be taken over half copied](half-copied-folder.md) |  |
+| [Cleanup can reach the next table if a dropped table's folder is removed](cleanup-in-a-folder-that-is-being-removed.md) |  |
 | [Spark's `catalog.listTables` fails on a Ledgerline catalog](spark-catalog-lists-no-tables.md) |  |
 | [Two kinds of hole in the log were seen too late](holes-that-are-seen-late.md) |  |
-| [With one clock, a wrong one ends retention early](only-clock-is-wrong.md) |  |
 | [A row of only nulls does not come back from CSV](csv-row-of-nulls-is-skipped.md) |  |
-| [An emptied table whose files lie elsewhere cannot be restored after a takeover](emptied-table-of-files-elsewhere.md) |  |
 | [A Spark MERGE, UPDATE or DELETE fails if its condition names `_file`](spark-file-column-in-a-condition.md) |  |
 | [A Spark MERGE added its columns and then failed, if its source was a frame of the target](spark-schema-evolution-from-its-target.md) |  |
 | [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md) |  |
 | [A write that spanned a folder's replacement was confirmed without its files](write-across-a-replaced-folder.md) |  |
-| [Roots that a successor owed were left out](roots-owed-by-a-successor.md) |  |
 | [A quoted header above bare numbers had two writers](quoted-header-above-bare-numbers.md) |  |
 | [Two stray quotes in a file of tabs could join rows](stray-quotes-between-tabs.md) |  |
-| [PyIceberg's `LIKE` fails on a categorical column](pyiceberg-like-on-categoricals.md) |  |
 | [Harmless Spark statements get `conflict` from an unrelated append](spark-harmless-statements-get-conflict.md) |  |
+| [A flipped bit in a data file gave a wrong answer](flipped-bit-in-a-data-file.md) |  |
+| [The Iceberg catalog pruned nulls and NaN under NOT](iceberg-not-pruned-nulls.md) |  |
+| [A merge that stopped before it opened left its source for good](killed-merge-left-its-source.md) |  |
+| [A merge that had landed was reported as abandoned](landed-merge-reported-as-abandoned.md) |  |
+| [A large commit waited at a coordinator that had lost its store](large-commit-waited-at-a-cut-off-sequencer.md) |  |
+| [A lasting refusal by the store said to try again](lasting-refusal-said-try-again.md) |  |
+| [Many files failed on a slow link](many-files-on-a-slow-link.md) |  |
+| [A query failed for another table's fault](query-failed-for-another-table.md) |  |
+| [Spark failed after `ADD JAR`](spark-after-add-jar.md) |  |
+| [Spark's `DELETE FROM t` failed unless the partition columns came last](spark-delete-without-where-failed.md) |  |
+| [Spark ignored read options](spark-ignored-read-options.md) |  |
+| [A profile of `aws sso login` could not sign in](sso-profile-could-not-sign-in.md) |  |
+| [Vacuum's deletes got the log's writes throttled](vacuum-got-commits-throttled.md) |  |
+| [verify --data of a wide table ran out of memory](verify-of-a-wide-table.md) |  |
 
-## Fixed
+## Fixed in 0.3.0
 
 | Bug | Listed as |
 | --- | --- |
