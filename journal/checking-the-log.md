@@ -22,7 +22,18 @@ half-made copies, aimed deletes and four methods of `Store` are gone.
 | Read at the sequencer, directory | 6 | 1 | | 4 | 0 | |
 | Read at a follower, directory | 9, or 10 after a pause | 2 or 3 | | 4, and a question to the sequencer | 0 | |
 
-So S3 has no more round trips but more requests, and a round is as slow as the slowest of three. Reads that overlap share theirs. Slots in flight do not yet.
+So S3 has no more round trips but more requests, and a round is as slow as the slowest of three. A read's three checks were first repeated as one. By calculation, on a store with a median of 25 ms and a p99 of 100,
+that took the median wait from 22 ms to about 40. Each is now shared and hedged by itself, which should give 29, and 49 ms at the p99 against 44. That was not measured. A slot's checks are not yet shared or hedged so.
+
+One client's medians, in ms, with release 0.3 and this design alternating three times, at a load average of 113 on 32 cores. This was before the checks were hedged one by one.
+
+| | Commit before | after | Read before | after |
+| --- | --- | --- | --- | --- |
+| Directory | 7.1, 8.1, 7.8 | 5.8, 7.1, 6.1 | 3.8, 4.2, 4.4 | 2.6, 2.6, 2.6 |
+| MinIO on loopback | 19.5, 19.6, 19.6 | 22.8, 20.4, 21.0 | 8.1, 7.6, 7.9 | 11.0, 10.3, 10.6 |
+
+On loopback a request costs processor time, not distance, so MinIO got slower. A read would be one request again if whoever replaces an unsealed log deleted its markers, and the stamp were left to commits and the audit.
+
 A takeover in a directory now creates one marker and deletes another. The audit costs the sequencer about eight requests every 2 s on a busy table, and a follower three.
 
 ## Why a commit is not one round trip

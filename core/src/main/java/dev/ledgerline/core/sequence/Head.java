@@ -6,7 +6,6 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
@@ -19,7 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -71,7 +69,8 @@ public final class Head {
         this.leadership = leadership;
         this.check = new LogCheck(storage, log, history);
         this.audit = new Audit(log, history, check);
-        this.marker = new Marker(log, platform, this::isSameLogAnd);
+        this.marker = new Marker(log, platform, List.of(() -> log.holds(LogCheck.lastOf(peek())), () -> !log.binding()
+                .hasSuccessor()));
         this.reader = new TailReader(storage, log, history, leadership, check, marker, setBack);
         this.watermark = new HighWatermark(
                 log, platform, marker, leadership, lastSlot::get, found -> sequencersWord.applyAsLong(found));
@@ -111,13 +110,6 @@ public final class Head {
             }
         }
         return work.apply(probe(storage.store().isRemote() ? null : wordAt(peek())));
-    }
-
-    /** What a read of the marker shows beside {@code isMarked}. */
-    private boolean isSameLogAnd(BooleanSupplier isMarked) {
-        return IoClass.LOG.call(
-                () -> check.allOf(isMarked, () -> log.holds(LogCheck.lastOf(peek())), () -> !log.binding()
-                        .hasSuccessor()));
     }
 
     private TailReader.@Nullable Word wordAt(TableState known) {

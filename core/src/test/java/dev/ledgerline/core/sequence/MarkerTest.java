@@ -15,7 +15,6 @@ import dev.ledgerline.core.table.ManualClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +28,8 @@ class MarkerTest {
     private final Log log = new Log(
             Storage.in(Placement.inPlace("t").logFolder(store), resources.resources()),
             Binding.unpublished("t", Placement.inPlace("t")));
-    private final Marker marker = new Marker(log, clock, BooleanSupplier::getAsBoolean);
+    private boolean isSameLog = true;
+    private final Marker marker = new Marker(log, clock, List.of(() -> isSameLog));
 
     @AfterEach
     void close() {
@@ -47,6 +47,15 @@ class MarkerTest {
 
         assertThat(marker.beginProof(TERM).await()).isTrue();
         assertThat(later.get(0).await()).isFalse();
+    }
+
+    @Test
+    void aMarkerIsNoneIfAnotherCheckFails() {
+        log.markers().create(TERM.term());
+        isSameLog = false;
+
+        assertThat(marker.beginProof(TERM).await()).isFalse();
+        assertThat(marker.isInForce(TERM)).isTrue();
     }
 
     @Test

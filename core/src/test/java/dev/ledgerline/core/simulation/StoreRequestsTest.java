@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a commit and a read ask of the store, on a quiet table. In a directory every request is made in turn. */
 class StoreRequestsTest {
-    private static final Duration ROUND_TRIP = Duration.ofMillis(10);
+    /** Too short for a read's checks to be hedged. */
+    private static final Duration ROUND_TRIP = Duration.ofMillis(5);
 
     /** The fake store makes a ranged read of a size and a read, so that counts as the first alone. */
     private static final Set<Kind> REQUESTS = Set.of(Kind.CREATE, Kind.READ, Kind.LIST, Kind.DELETE);
