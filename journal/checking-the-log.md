@@ -22,10 +22,14 @@ half-made copies, aimed deletes and four methods of `Store` are gone.
 | Read at the sequencer, directory | 6 | 1 | | 4 | 0 | |
 | Read at a follower, directory | 9, or 10 after a pause | 2 or 3 | | 4, and a question to the sequencer | 0 | |
 
-So S3 has no more round trips but more requests, and a round is as slow as the slowest of three. A read's three checks were first repeated as one. By calculation, on a store with a median of 25 ms and a p99 of 100,
-that took the median wait from 22 ms to about 40. Each is now shared and hedged by itself, which should give 29, and 49 ms at the p99 against 44. That was not measured. A slot's checks are not yet shared or hedged so.
+So S3 has no more round trips but more requests, and a round is as slow as the slowest of three. A slot's checks are not yet shared or hedged.
 
-One client's medians, in ms, with release 0.3 and this design alternating three times, at a load average of 113 on 32 cores. This was before the checks were hedged one by one.
+The first build was much slower on the distant store. With 60M files, three runs each, small plans went from a p50 of 33 to 37 ms to 72 to 75, their p99 from 86 to 152, and commits from a p50 of about 250 to 283.
+The counts above had hidden two causes. The catalog was asked for the size of an absent record, which on S3 is a HEAD and then a GET. And the three checks were repeated as one, and only when overdue. The record is now read, and
+each check is shared and hedged by itself. A timing model of the wait alone gives a p50 and p99 of 26 and 53 ms for release 0.3, 65 and 151 for the first build, and 40 and 70 now. The benchmark has not been run again, and
+some slowdown remains.
+
+One client's medians, in ms, with release 0.3 and this design alternating three times, at a load average of 113 on 32 cores. This too was the first build.
 
 | | Commit before | after | Read before | after |
 | --- | --- | --- | --- | --- |

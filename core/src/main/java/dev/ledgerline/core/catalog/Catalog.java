@@ -184,7 +184,8 @@ public final class Catalog {
 
     boolean hasSuccessor(CatalogRecord record) {
         String next = nameOf(record.name(), record.number() + 1);
-        boolean exists = root.size(next) >= 0;
+        // On S3 the size of an absent object takes two requests.
+        boolean exists = root.read(next) != null;
         if (exists) {
             root.makeDurable(next);
         }

@@ -97,6 +97,16 @@ public final class Takeover {
         }
     }
 
+    /** Logs that this process leads, unless the log is still being prepared, and may never be a table's. */
+    public void announce() {
+        if (log.binding().record() != null) {
+            LOG.info(
+                    "Sequencing {} from version {}",
+                    storage.store().location(),
+                    head.peek().version());
+        }
+    }
+
     /** Tells the other coordinators not to wait for this one, which never takes over again. */
     public void resign() {
         leadership.resign();
@@ -165,10 +175,7 @@ public final class Takeover {
         // The last sequencer may have required a feature while the fences were on their way.
         if (fenced != null && fenced.features().isWritable()) {
             leadership.begin(new Sequencer(storage, log, head, leadership, fence, fenced));
-            LOG.info(
-                    "Sequencing {} from version {}",
-                    storage.store().location(),
-                    head.peek().version());
+            announce();
         } else {
             head.marker().revoke(fence);
         }

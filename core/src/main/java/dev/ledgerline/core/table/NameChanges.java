@@ -115,6 +115,7 @@ final class NameChanges {
             CatalogRecord winner = publish(holder, next, null, Long.MAX_VALUE);
             if (winner.equals(next)) {
                 prepared.log().binding().publishedAs(catalog, next);
+                prepared.log().takeover().announce();
                 tables.adopt(prepared);
             } else {
                 discard(placement);
