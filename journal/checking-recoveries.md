@@ -41,7 +41,8 @@ Each was built into the product, in three builds, and found by one run of 80 to 
 
 - The repeat of a commit that had landed got `bad_request`, "Nothing was written", if its file had since been vacuumed and an earlier
   table's folder had that path. A client that obeyed would have doubled its rows. The key is now looked at first.
-- `backup` blamed the machine's mounts when the pinned table's folder had been removed.
+- `backup` and `append` blamed only the machine's mounts when the table's folder had been removed. The judge had also expected `corrupt`
+  from such an `append`, and now accepts `not_found` if it names the very folder that was removed.
 
 ## A rule that was replaced
 

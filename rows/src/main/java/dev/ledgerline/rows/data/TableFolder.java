@@ -43,7 +43,7 @@ public final class TableFolder {
             throw new LedgerlineException(
                     ErrorCode.NOT_FOUND,
                     "The table's folder " + location + " is not on this machine. Mount the store at the same path as "
-                            + "the coordinator has it.");
+                            + "the coordinator has it. If the folder was removed, `ledgerline describe` names the remedy.");
         }
         store = storeAt(location);
     }

@@ -244,6 +244,17 @@ class RecoveryRulesTest {
         assertThat(broken()).containsExactly(Promise.SOUND);
     }
 
+    @Test
+    void aCommandMissesTheTablesFolderOnlyIfThatWasRemoved() {
+        describe("old", 3);
+        String said = "The table's folder store/old is not on this machine.";
+        events.add(new Run(time, time + 2, Job.APPEND, "4", 3, NONE, NONE, "", said));
+        assertThat(broken()).containsExactly(Promise.SOUND);
+
+        events.add(new Removal(time, time + 1, "old"));
+        assertThat(broken()).isEmpty();
+    }
+
     private void replace(long version, long copied) {
         run(Job.REPLACE, "", 0, version, copied);
         describe("new", version);

@@ -84,10 +84,16 @@ record RunRules(History history, Holders holders, Contents contents, Verdict ver
             return run.status() == CONFLICT && met.size() > (run.job() == Job.REPLACE ? 1 : 0);
         }
         return switch (run.status()) {
-            case NO_SUCH_THING -> metAnEnd(run) || (run.job() == Job.BACKUP && tookLong);
+            case NO_SUCH_THING -> metAnEnd(run) || missedRemovedFolder(run) || (run.job() == Job.BACKUP && tookLong);
             case FAILED, BAD_INPUT, CONFLICT -> holders.mayMeetRemoval(run.start(), run.end());
             default -> false;
         };
+    }
+
+    private boolean missedRemovedFolder(Run run) {
+        return holders.during(run.start(), run.end()).stream()
+                .anyMatch(holder -> holders.mayBeRemovedBy(holder, run.end())
+                        && run.said().contains("folder " + holder.location + " is not on this machine"));
     }
 
     private boolean metAnEnd(Run run) {
