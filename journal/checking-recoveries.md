@@ -43,6 +43,7 @@ Each was built into the product, in three builds, and found by one run of 80 to 
   table's folder had that path. A client that obeyed would have doubled its rows. The key is now looked at first.
 - `backup` and `append` blamed only the machine's mounts when the table's folder had been removed. The judge had also expected `corrupt`
   from such an `append`, and now accepts `not_found` if it names the very folder that was removed.
+- A `backup` whose log was being removed said "There is no version 12; the newest is 10". It now asks the coordinators, which name the damage.
 
 ## A rule that was replaced
 

@@ -89,8 +89,10 @@ public final class Backup {
             publish(new Manifest(image, index, report.missingFiles()), log, requirePin);
             return report;
         } catch (LedgerlineException e) {
-            if (e.code() == ErrorCode.CORRUPT || e.code() == ErrorCode.VERSION_EXPIRED) {
-                // Without the pin, a missing file is no damage.
+            if (e.code() == ErrorCode.CORRUPT
+                    || e.code() == ErrorCode.VERSION_EXPIRED
+                    || e.code() == ErrorCode.NOT_FOUND) {
+                // Without the pin, a missing file is no damage. And the coordinators know if the log has lost its end.
                 requirePin.run();
             }
             throw e instanceof CorruptException damage ? unreadable(damage) : e;

@@ -314,6 +314,18 @@ class BackupTest {
     }
 
     @Test
+    void aLogThatLosesItsEndAfterThePinIsReportedAsDamage() {
+        String log = Site.relative(node.append("a").info().logLocation()) + "/log/";
+        List<String> earlier = site.names(log);
+        PinInfo pin = node.append("b").table().pins().pin("p");
+        TablePins pins = node.table().pins();
+        site.names(log).stream().filter(slot -> !earlier.contains(slot)).forEach(site::remove);
+
+        Backup backup = new Backup(node.store.under("backups/t"), node.copier(), Site.PLAIN);
+        assertRefused(ErrorCode.CORRUPT, () -> backup.run(pin, () -> pins.renew("p")));
+    }
+
+    @Test
     void aTablesFolderTakesNoBackup() {
         node.append("a");
         site.start("second").create();
