@@ -1,6 +1,7 @@
 package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.RunId;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What has really happened to the name that is dropped and created again. Each entry of its log, and each answer, is
@@ -156,9 +158,12 @@ final class Generations {
         world.store.objects().delete(world.store.objects().list(table.location + "/", "", Integer.MAX_VALUE));
     }
 
-    /** Whether a table has lost its folder before its drop, so that requests may report damage. */
-    boolean hasLostAny() {
-        return tables.values().stream().anyMatch(table -> table.isLost);
+    /** The ids of the tables that have been dropped by now. */
+    Set<String> dropped() {
+        return tables.values().stream()
+                .filter(table -> table.dropped)
+                .map(table -> table.id)
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether another copy had been answered by now. */
@@ -229,6 +234,17 @@ final class Generations {
                 table != null && version < table.versions.size() && paths.equals(table.versions.get((int) version));
         require(Rule.A_PLAN_HAS_THE_FILES_OF_THE_TABLE_THAT_IT_NAMES, exact, id, version, paths);
         require(Rule.A_DROPPED_TABLE_NEVER_COMES_BACK, requestsBefore < table.knownDroppedFrom, id);
+    }
+
+    /** @param droppedBefore what was {@link #dropped} when the plan was asked for */
+    void refusedPlan(Set<String> droppedBefore, LedgerlineException refusal) {
+        boolean meetsLoss =
+                tables.values().stream().anyMatch(table -> table.isLost && !droppedBefore.contains(table.id));
+        require(
+                Rule.ONLY_A_LOST_TABLE_IS_CORRUPT,
+                refusal.code() != ErrorCode.CORRUPT || meetsLoss,
+                "a plan",
+                refusal.detail());
     }
 
     private boolean followsItsDrop(Request repeat) {

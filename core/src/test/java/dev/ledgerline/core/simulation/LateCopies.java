@@ -133,17 +133,23 @@ final class LateCopies {
     private void plan(Client client) {
         record Plan(long version, Set<String> paths) {}
         int requestsBefore = generations.requestCount();
+        Set<String> droppedBefore = generations.dropped();
         ask(client, ledger -> {
-            Table table = ledger.table(Generations.NAME);
-            Plan plan = table.readingAhead(
-                    At.newest(),
-                    view -> new Plan(
-                            view.version(),
-                            TableFixture.plan(ledger, view, Condition.ALL, KeyRange.ALL)
-                                    .keySet()));
-            String id = table.id();
-            world.referee.judge(() -> generations.served(requestsBefore, id, plan.version(), plan.paths()));
-            return true;
+            try {
+                Table table = ledger.table(Generations.NAME);
+                Plan plan = table.readingAhead(
+                        At.newest(),
+                        view -> new Plan(
+                                view.version(),
+                                TableFixture.plan(ledger, view, Condition.ALL, KeyRange.ALL)
+                                        .keySet()));
+                String id = table.id();
+                world.referee.judge(() -> generations.served(requestsBefore, id, plan.version(), plan.paths()));
+                return true;
+            } catch (LedgerlineException e) {
+                world.referee.judge(() -> generations.refusedPlan(droppedBefore, e));
+                throw e;
+            }
         });
     }
 
@@ -169,15 +175,14 @@ final class LateCopies {
         return ask(client, copy);
     }
 
-    private <T> Optional<T> ask(Client client, Function<Ledger, T> work) {
+    /** @param work has {@link Generations} judge its refusals */
+    private static <T> Optional<T> ask(Client client, Function<Ledger, T> work) {
         return askOfOtherTable(client, ledger -> {
             try {
                 return work.apply(ledger);
             } catch (LedgerlineException e) {
                 // The referee knows only of damage to the main table.
-                throw e.code() == ErrorCode.CORRUPT && generations.hasLostAny()
-                        ? LedgerlineException.busy(e.detail())
-                        : e;
+                throw e.code() == ErrorCode.CORRUPT ? LedgerlineException.busy(e.detail()) : e;
             }
         });
     }
