@@ -41,3 +41,24 @@ The fake store counts that as one request. Also, a waiting read no longer starts
 | …and each fact settled by its own first answer | 40 | 70 | |
 
 The merge's further two seconds lie in its tasks, and were not traced.
+
+`4e23d35b` asks the catalog in one request, and `417a78b2` takes the model's last row.
+
+## A directory
+
+The store and the local directory were on ext4. All 16,726 answers of each run were right.
+
+| | `307fced9` | `786ee8ca` |
+| --- | --- | --- |
+| small plans, worst class, p50 | 20.6, 17.2, 18.9 | 17.7, 14.3, 15.6 |
+| …p99 | 256, 85, 112 | 285, 68, 72 |
+| commits, p50 | 9.4, 9.1, 10.6 | 6.9, 5.4, 6.5 |
+| …p99 | 75, 47, 107 | 128, 30, 48 |
+| older versions, slowest of 93 | 286, 119, 235 | 231, 90, 88 |
+| merge, s | 7.4, 6.8, 8.0 | 12.0, 6.1, 6.9 |
+| …its plan and commit, s | 0.9, 0.7, 1.0 | 1.5, 0.7, 0.9 |
+| peak RSS, MiB | 887, 884, 885 | 883, 881, 884 |
+| the machine's wait for its host's processors, s | 18, 6, 3 | 41, 0.3, 0.6 |
+
+The medians fell in every pair. A plan's mean time in `proof` went from 3.1 to 4.5 ms down to 0.4 to 0.8, as expected without the listing, and a commit's in `write` from 6.3 to 8.0 down to 3.3 to 5.1.
+The tails overlap and rise with the wait for the host, so they show neither a gain nor a loss.

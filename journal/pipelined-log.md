@@ -87,14 +87,14 @@ read. Four cores are short during a merge, and the kernel does not know which th
 thread's priority on Linux without a special flag or native code, so the last row is not in the product. Even it misses 80 ms.
 What is left is the plans' own work: hundreds of scattered reads, and 430 KB of JSON over a link of 75 MB a second.
 
-The [whole job](../docs/sizing.md#the-main-job-on-an-object-store) on `16aa80a` meets every target of the distant store but the plans' 107 ms. Its slowest 1% of range plans took
+The whole job on `16aa80a` meets every target of the distant store but the plans' 107 ms. Its slowest 1% of range plans took
 196 ms: 56 on the processor, 35 for the store, 34 for the disk, 32 for the proof and 21 before the client's hedge. Before the merge their p99 was already 96 ms, so
 the merge is not the only cause. On the narrow store, the slowest plans during the merge mostly waited for the store, whose 200 MB a second the unpaced workers share.
 A second distant run was lost with one of its load machines.
 
 ## The cost on a directory
 
-[Timed alternately](../docs/performance.md#against-the-last-release), the directory store became slower. A first comparison at 6M files with 25 s of warm-up had plans' p99 at 67, 77 and 76 ms
+[Timed alternately](#timed-against-release-01), the directory store became slower. A first comparison at 6M files with 25 s of warm-up had plans' p99 at 67, 77 and 76 ms
 before and 92, 119 and 96 after, and commits' at 53, 42 and 38 against 85, 78 and 68. The most commits a second rose from about 2,400 to 2,800.
 I guessed that more code needed longer to compile. With 60 s of warm-up on four other machines, the plans' p99 was mixed, but the medians, the commits' p99
 and 0.3 more busy cores stayed on every one. Tracing each request's phases, and the merge's look-ups beside its tasks, are suspects. Neither has been measured.
@@ -108,3 +108,18 @@ and 0.3 more busy cores stayed on every one. Tracing each request's phases, and 
 - **A minute warms an empty disk.** After 100 s, plans still had a p99 of 7.7 s. All figures above are with warm disks.
 
 The early hedge sends more second copies, so its test's bound went from a tenth of the slots to a third, and it gained a bound on the p99.
+
+## Timed against release 0.1
+
+The dated job for 45 s around the merge, and `bench commits`, on idle machines. The two builds alternated. Times are in milliseconds, run by run.
+
+| | 60M files: `f3ecdf3` | `e902e9d` | 6M files, merge of 2M: `f3ecdf3` | `16aa80a` |
+| --- | --- | --- | --- | --- |
+| small plans, worst class, p99 | 138, 68, 104 | 151, 130, 106 | 67, 105, 84, 67 | 106, 66, 83, 110 |
+| …p50 | 15.5, 14.3, 15.1 | 16.6, 15.0, 15.5 | 8.2, 4.7, 6.7, 7.1 | 8.9, 6.9, 7.9, 8.9 |
+| commit, p99 | 85, 30, 146 | 50, 135, 44 | 47, 39, 57, 37 | 69, 59, 74, 70 |
+| merge, s | 6.1, 5.4, 5.9 | 6.0, 5.5, 5.5 | 14.1, 13.8, 13.8, 15.7 | 13.3, 11.3, 13.0, 15.9 |
+| commits a second | 1,929, 1,925, 1,949 | 1,923, 2,030, 1,548 | | |
+
+Each pair of runs at 6M had its own machine of eight cores. **On a directory, the new build was slower:** by 1 to 2 ms for a median plan, and
+about 20 ms for a commit's p99 at 6M. It keeps 0.3 more cores busy, and the cause is not known.

@@ -110,7 +110,7 @@ The guess was that the sequencer or the checks of results held them up. It was m
 | dated, on disk, `bench job --duration 36s`, load average 80 | **115**, **153** | **127**, **2,224** |
 
 In the run with 2,224 ms the machine was short of memory, and read up to 2.5 GB/s from its disk. One more such run, during
-which the kernel killed another process for memory, had 6.8 s and 17.6 s. Three later runs on a quiet machine [met both targets](../docs/performance.md#against-the-first-version).
+which the kernel killed another process for memory, had 6.8 s and 17.6 s. Three later runs on a quiet machine [met both targets](#against-the-first-version).
 
 ## Compaction at full rate
 
@@ -139,3 +139,15 @@ The job for 45 s around the merge, and `bench commits --warm-up 45s --duration 2
 
 The job differs by less than the machine does, and the ceiling for commits is 6 to 18% higher.
 
+
+## Against the first version
+
+The dated job for 45 s around the merge, alternately, with one load generator for both. So short a window weighs the merge
+seven times as much. The machine was otherwise quiet, but for the soak and its checking on six other cores.
+
+| three runs each | `first-version` | `e8d1c3b` |
+| --- | --- | --- |
+| small plans, worst class, p99 in ms | 917, 1,112, 2,857 | 39, 37, 40 |
+| commit, p99 in ms | 150, 324, 139 | 19, 17, 19 |
+| merge, s | 5.4, 6.0, 6.2 | 4.3, 4.2, 4.4 |
+| peak RSS, MiB | 963, 923, 912 | 865, 863, 866 |
