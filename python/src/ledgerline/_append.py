@@ -1,0 +1,123 @@
+"""Writes rows as data files, and commits them once.
+
+No data file is ever deleted here. Those of a failed append stay in its note, and vacuum decides by the log.
+"""
+
+import contextlib
+import json
+import time
+import uuid
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from . import _checksums, _partitions
+from ._conform import to_stored
+from ._folder import Folder, open_folder, store_errors
+from ._routes import TableRoutes, target
+from ._schema import Column, columns_of, find
+from ._statistics import statistics
+from ._transport import Request, is_json
+from .errors import ConflictError, ForbiddenError, OutcomeUnknownError, SchemaError
+
+_FILE_BYTES_IN_MEMORY = 256 << 20
+_PARALLEL_FILES = 8
+_PATHS_PER_NOTE = 1000
+_SAMPLE_FILES = 64
+
+
+@dataclass(frozen=True)
+class _NewFile:
+    path: str
+    partition_values: _partitions.PartitionValues
+    rows: pa.Table
+
+
+def append(routes: TableRoutes, rows: pa.Table, options: dict[str, object]) -> int:
+    table = routes.describe()
+    columns = columns_of(table)
+    files = _lay_out(rows, columns, table["partitionBy"])
+    if not files and options["epoch"] is None:
+        return int(table["version"])
+    location = table["location"]
+    folder = open_folder(location)
+    paths = [file.path for file in files]
+    # By the later clock, or the note of a writer whose own is slow would be overdue at once.
+    now_millis = max(time.time_ns() // 1_000_000, routes.coordinator_millis)
+    with store_errors(location), ThreadPoolExecutor(_PARALLEL_FILES) as threads:
+        notes = _write_notes(folder, table["id"], paths, now_millis)
+        adds = list(threads.map(lambda file: _store(folder, file, columns, now_millis), files))
+
+    def require_files() -> None:
+        # A writer that may not read the folder goes unchecked.
+        with contextlib.suppress(ForbiddenError), store_errors(location):
+            if absent := _first_absent(folder, paths):
+                raise ConflictError(f"{location} lacks {absent}. The folder was replaced, or vacuum took the file.")
+
+    body = "".join(json.dumps({"add": add}, ensure_ascii=False) + "\n" for add in adds).encode()
+    route = target("/commits", **options)
+    request = Request("POST", route, body, is_write=True, is_whole=is_json, before_attempt=require_files)
+    result = routes.send(request).json()
+    if not result.get("skipped"):
+        # The commit stands, so a store that fails now must not have it repeated. Vacuum deletes a note that is left.
+        with contextlib.suppress(OSError):
+            if absent := _first_absent(folder, paths):
+                raise OutcomeUnknownError(
+                    f"Version {result['version']} was committed, but {location} now lacks {absent}."
+                    " Run 'ledgerline verify --data'."
+                )
+            for note in notes:
+                folder.delete(note)
+    return int(result["version"])
+
+
+def _lay_out(rows: pa.Table, columns: Sequence[Column], partition_by: Sequence[str]) -> list[_NewFile]:
+    stored = to_stored(rows, columns)
+    if stored.num_rows == 0:
+        return []
+    given = {name.lower() for name in rows.column_names}
+    for name in partition_by:
+        if name.lower() not in given:
+            raise SchemaError(f"The rows lack the partition column '{name}'. Add it, even if it is null.")
+    rows_per_file = max(1, stored.num_rows * _FILE_BYTES_IN_MEMORY // max(1, stored.nbytes))
+    return [
+        _NewFile(_partitions.new_path(values), values, part[start : start + rows_per_file])
+        for values, part in _partitions.split(stored, [find(columns, name) for name in partition_by])
+        for start in range(0, part.num_rows, rows_per_file)
+    ]
+
+
+def _write_notes(folder: Folder, table_id: str, paths: Sequence[str], now_millis: int) -> list[str]:
+    names = []
+    for start in range(0, len(paths), _PATHS_PER_NOTE):
+        names.append(f"_staging/write-{now_millis:015d}-{uuid.uuid4()}")
+        note = {"tableId": table_id, "paths": paths[start : start + _PATHS_PER_NOTE]}
+        folder.create(names[-1], json.dumps(note).encode())
+    return names
+
+
+def _store(folder: Folder, file: _NewFile, columns: Sequence[Column], now_millis: int) -> dict[str, Any]:
+    sink = pa.BufferOutputStream()
+    with pq.ParquetWriter(sink, file.rows.schema, compression="snappy", store_schema=False) as writer:
+        writer.write_table(file.rows)
+        writer.add_key_value_metadata(_checksums.BLANK_CLAIM)
+    content = _checksums.with_checksums(memoryview(sink.getvalue()).cast("B"))
+    stats = statistics(file.rows, columns)
+    folder.create(file.path, content)
+    return {
+        "path": file.path,
+        "size": len(content),
+        "modificationTime": now_millis,
+        "partitionValues": file.partition_values,
+        "stats": stats,
+    }
+
+
+def _first_absent(folder: Folder, paths: Sequence[str]) -> str | None:
+    """A backup that is put back by hand takes all files of a span of time, so a sample shows it."""
+    sample = dict.fromkeys([*paths[:: max(1, len(paths) // _SAMPLE_FILES)], *paths[-1:]])
+    return next((path for path in sample if not folder.exists(path)), None)

@@ -1,0 +1,97 @@
+"""Reads one data file as rows of its table."""
+
+from collections.abc import Iterator, Sequence
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from ._checksums import REMEDY, require_sound
+from ._conform import from_stored
+from ._folder import open_folder, store_errors
+from ._schema import Column, arrow_schema, is_list
+from ._values import micros_of, value_of
+from .errors import BadRequestError, CorruptError, SchemaError
+from .records import DataFile
+
+_REWRITE = "Read the table with 'ledgerline query' or Spark, or replace the file as docs/rows.md says."
+
+
+def read(file: DataFile, location: str, columns: Sequence[Column], partition_by: Sequence[str]) -> pa.Table:
+    folder = file.root or location
+    name = f"{folder}/{file.path}"
+    content = _fetch(file, folder, name)
+    partitions = {each.lower() for each in partition_by}
+    held = [column for column in columns if column.name.lower() not in partitions]
+    try:
+        stored = _decode(content, {column.physical_name.lower() for column in held})
+        arrays = dict(zip((column.name for column in held), from_stored(stored, held).columns, strict=True))
+    except (SchemaError, pa.ArrowNotImplementedError) as misfit:
+        raise BadRequestError(f"{name} cannot be read. {misfit} {_REWRITE}") from misfit
+    except (OSError, pa.ArrowInvalid) as damage:
+        raise CorruptError(f"{name} cannot be read: {damage}. {REMEDY}") from damage
+    values = {key.lower(): text for key, text in file.partition_values.items()}
+    for column in columns:
+        if column.name not in arrays:
+            try:
+                value = value_of(values[column.name.lower()], column.arrow_type())
+            except ValueError as misfit:
+                raise BadRequestError(f"The partition value '{column.name}' of {name}: {misfit}. {_REWRITE}") from None
+            arrays[column.name] = pa.repeat(value, stored.num_rows)
+    return pa.Table.from_arrays([arrays[column.name] for column in columns], schema=arrow_schema(columns))
+
+
+def _fetch(file: DataFile, folder: str, name: str) -> pa.Buffer:
+    with store_errors(name):
+        try:
+            content = open_folder(folder).read(file.path)
+        except FileNotFoundError:
+            raise CorruptError(f"{name} is missing. If this version is old, vacuum may have it. {REMEDY}") from None
+    if content.size != file.size:
+        raise CorruptError(f"{name} has {content.size} bytes, and was committed with {file.size}. {REMEDY}")
+    require_sound(memoryview(content).cast("B"), name)
+    return content
+
+
+def _decode(content: pa.Buffer, wanted: set[str]) -> pa.Table:
+    def rows_in(int96_unit: str) -> pa.Table:
+        reader = pq.ParquetFile(content, coerce_int96_timestamp_unit=int96_unit, page_checksum_verification=True)
+        return reader.read([name for name in reader.schema_arrow.names if name.lower() in wanted])
+
+    rows = rows_in("us")
+    footer = pq.read_metadata(pa.BufferReader(content))
+    has_int96 = any(footer.schema.column(index).physical_type == "INT96" for index in range(footer.num_columns))
+    if has_int96:
+        # Microseconds drop digits, and nanoseconds wrap around outside 1677 to 2262, as the multiplication does.
+        for (name, micros), (_, nanos) in zip(_times(rows), _times(rows_in("ns")), strict=True):
+            if micros.type != nanos.type and pc.multiply(micros.cast(pa.int64()), 1000) != nanos.cast(pa.int64()):
+                raise SchemaError(f"'{name}' has a timestamp that is finer than a microsecond.")
+    if _has_legacy_calendar(footer.metadata or {}, has_int96):
+        for name, times in _times(rows):
+            first_modern = "1582-10-15" if pa.types.is_date(times.type) else "1900-01-01"
+            least = pc.min(times).cast(pa.timestamp("us"), safe=False)
+            if least.is_valid and least.value < micros_of(first_modern):
+                raise SchemaError(f"'{name}' has a value before {first_modern} in Spark's legacy calendar.")
+    return rows
+
+
+def _has_legacy_calendar(metadata: dict[bytes, bytes], has_int96: bool) -> bool:
+    release = metadata.get(b"org.apache.spark.version", b"")
+    if release.startswith((b"1.", b"2.")) or b"org.apache.spark.legacyDateTime" in metadata:
+        return True
+    return has_int96 and (release.startswith(b"3.0.") or b"org.apache.spark.legacyINT96" in metadata)
+
+
+def _times(rows: pa.Table) -> Iterator[tuple[str, pa.ChunkedArray]]:
+    """The dates and timestamps at any depth, each with its column's name."""
+    pending = list(zip(rows.column_names, rows.columns, strict=True))
+    while pending:
+        name, array = pending.pop()
+        if pa.types.is_struct(array.type):
+            pending += [(name, child) for child in array.flatten()]
+        elif pa.types.is_map(array.type):
+            pending.append((name, pa.chunked_array([each.values for each in array.chunks], array.type.field(0).type)))
+        elif is_list(array.type):
+            pending.append((name, pc.list_flatten(array)))
+        elif pa.types.is_date(array.type) or pa.types.is_timestamp(array.type):
+            yield name, array

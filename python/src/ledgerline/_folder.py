@@ -1,0 +1,111 @@
+"""A folder of data files: a directory, or a prefix on S3."""
+
+import functools
+import os
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Protocol
+
+import pyarrow as pa
+from pyarrow import fs
+
+from .errors import BusyError, ForbiddenError, LedgerlineError, NotFoundError
+
+
+class Folder(Protocol):
+    """Raises OSError. `store_errors` gives that a code."""
+
+    def read(self, path: str) -> pa.Buffer: ...
+
+    def create(self, path: str, content: bytes) -> None:
+        """The file is whole and durable on return, and never visible in part."""
+
+    def exists(self, path: str) -> bool: ...
+
+    def delete(self, path: str) -> None: ...
+
+
+def open_folder(location: str) -> Folder:
+    if location.startswith("s3://"):
+        return _S3Folder(location.removeprefix("s3://").rstrip("/"))
+    if not os.path.isdir(location):
+        raise NotFoundError(
+            f"The folder {location} is not on this machine. Mount the store at the same path as the coordinator has it."
+        )
+    return _Directory(Path(location))
+
+
+@contextmanager
+def store_errors(location: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as failure:
+        is_denied = isinstance(failure, PermissionError) or "ACCESS_DENIED" in str(failure)
+        kind: type[LedgerlineError] = ForbiddenError if is_denied else BusyError
+        raise kind(f"The store failed at {location}: {failure}") from failure
+
+
+class _Directory:
+    def __init__(self, root: Path) -> None:
+        self._root = root
+
+    def read(self, path: str) -> pa.Buffer:
+        return pa.py_buffer((self._root / path).read_bytes())
+
+    def create(self, path: str, content: bytes) -> None:
+        # From the table's folder down, which is never made anew here.
+        folders = [self._root / each for each in reversed(Path(path).parents)]
+        for folder in folders[1:]:
+            folder.mkdir(exist_ok=True)
+        # Coordinators know this prefix, and remove what a dead writer leaves.
+        temporary = folders[-1] / f".ledgerline-tmp-{secrets.token_hex(8)}"
+        try:
+            with temporary.open("xb") as file:
+                file.write(content)
+                file.flush()
+                os.fsync(file.fileno())
+            temporary.rename(self._root / path)
+        finally:
+            temporary.unlink(missing_ok=True)
+        for folder in folders:
+            descriptor = os.open(folder, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+
+    def exists(self, path: str) -> bool:
+        return (self._root / path).is_file()
+
+    def delete(self, path: str) -> None:
+        (self._root / path).unlink()
+
+
+class _S3Folder:
+    def __init__(self, prefix: str) -> None:
+        endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
+        region = os.environ.get("AWS_REGION") or os.environ.get("AWS_DEFAULT_REGION")
+        self._s3 = _s3_client(endpoint, region or ("us-east-1" if endpoint else None), os.getpid())
+        self._prefix = prefix
+
+    def read(self, path: str) -> pa.Buffer:
+        with self._s3.open_input_file(f"{self._prefix}/{path}") as file:
+            return file.read_buffer()
+
+    def create(self, path: str, content: bytes) -> None:
+        with self._s3.open_output_stream(f"{self._prefix}/{path}", compression=None) as file:
+            file.write(content)
+
+    def exists(self, path: str) -> bool:
+        return bool(self._s3.get_file_info(f"{self._prefix}/{path}").is_file)
+
+    def delete(self, path: str) -> None:
+        self._s3.delete_file(f"{self._prefix}/{path}")
+
+
+@functools.cache
+def _s3_client(endpoint: str | None, region: str | None, process_id: int) -> fs.S3FileSystem:
+    """One for each process, since a forked one must not share connections."""
+    return fs.S3FileSystem(endpoint_override=endpoint, region=region, allow_delayed_open=True)

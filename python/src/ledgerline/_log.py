@@ -1,0 +1,70 @@
+"""Reads plans, history and changes. A reply that lacks its end is asked for again, and never used."""
+
+import json
+from collections.abc import Iterator
+from datetime import datetime
+from typing import Any
+
+import pyarrow as pa
+
+from ._routes import TableRoutes, target
+from ._transport import Request, is_json
+from .records import Change, Commit, DataFile
+
+_ARROW = {"Accept": "application/vnd.apache.arrow.stream"}
+_END_OF_ARROW = b"\xff\xff\xff\xff\x00\x00\x00\x00"
+_VERSIONS_PER_REPLY = 100
+
+
+def plan(routes: TableRoutes, where: str | None, version: int) -> list[DataFile]:
+    body = json.dumps({"version": version} | ({} if where is None else {"where": where})).encode()
+    reply = routes.send(Request("POST", "/files", body, _ARROW, is_whole=lambda body: body.endswith(_END_OF_ARROW)))
+    return [_data_file(entry) for batch in pa.ipc.open_stream(reply.body) for entry in batch.to_pylist()]
+
+
+def history(routes: TableRoutes, limit: int, before: int | None) -> list[Commit]:
+    request = Request("GET", target("/history", limit=limit, before=before), is_whole=is_json)
+    return [_commit(entry) for entry in routes.send(request).json()["commits"]]
+
+
+def changes(routes: TableRoutes, after: int, wait_seconds: int) -> Iterator[Change]:
+    newest = routes.describe()["version"]
+    if after >= newest:
+        yield from _changes(routes, after, None, wait_seconds)
+    for start in range(after, newest, _VERSIONS_PER_REPLY):
+        yield from _changes(routes, start, min(newest, start + _VERSIONS_PER_REPLY), 0)
+
+
+def _changes(routes: TableRoutes, after: int, until: int | None, wait_seconds: int) -> list[Change]:
+    route = target("/changes", **{"from": after, "to": until, "wait": wait_seconds or None})
+    found: list[Change] = []
+    for line in routes.send(Request("GET", route, wait_seconds=wait_seconds, is_whole=_has_end)).body.splitlines():
+        match json.loads(line):
+            case {"commit": entry}:
+                found.append(Change(_commit(entry), [], []))
+            case {"add": entry}:
+                found[-1].adds.append(_data_file(entry))
+            case {"remove": entry}:
+                found[-1].removes.append(entry["path"])
+    return found
+
+
+def _has_end(body: bytes) -> bool:
+    last = body.rstrip().rpartition(b"\n")[2]
+    return is_json(last) and "end" in json.loads(last)
+
+
+def _data_file(entry: dict[str, Any]) -> DataFile:
+    return DataFile(entry["path"], entry["size"], dict(entry.get("partitionValues") or {}), entry.get("root"))
+
+
+def _commit(entry: dict[str, Any]) -> Commit:
+    return Commit(
+        version=entry["version"],
+        time=datetime.fromisoformat(entry["time"]),
+        operation=entry["operation"],
+        author=entry.get("author"),
+        added=entry["added"],
+        removed=entry["removed"],
+        data_change=entry["dataChange"],
+    )

@@ -1,0 +1,36 @@
+"""What a table's log holds."""
+
+from dataclasses import dataclass
+from datetime import datetime
+
+
+@dataclass(frozen=True)
+class DataFile:
+    """`path` lies under `root` if the file was imported, and otherwise under the table's location."""
+
+    path: str
+    size: int
+    partition_values: dict[str, str | None]
+    root: str | None = None
+
+
+@dataclass(frozen=True)
+class Commit:
+    """One version. `data_change` is false if it only rearranged rows."""
+
+    version: int
+    time: datetime
+    operation: str
+    author: str | None
+    added: int
+    removed: int
+    data_change: bool
+
+
+@dataclass(frozen=True)
+class Change:
+    """A version, with the files that it added and the paths that it removed."""
+
+    commit: Commit
+    adds: list[DataFile]
+    removes: list[str]

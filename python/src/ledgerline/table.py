@@ -1,0 +1,53 @@
+"""One table."""
+
+from collections.abc import Iterator, Sequence
+
+import pyarrow as pa
+
+from . import _append, _log
+from ._input import as_arrow
+from ._routes import TableRoutes
+from ._schema import arrow_schema, columns_of
+from .errors import BadRequestError
+from .records import Change, Commit
+from .scan import Scan
+
+
+class Table:
+    """Comes from `Client.table`. Threads may share it. Once the table is dropped, calls raise NotFoundError."""
+
+    def __init__(self, name: str, routes: TableRoutes) -> None:
+        self.name = name
+        self._routes = routes
+
+    def version(self) -> int:
+        return int(self._routes.describe()["version"])
+
+    def schema(self) -> pa.Schema:
+        return arrow_schema(columns_of(self._routes.describe()))
+
+    def append(
+        self, rows: object, *, app: str | None = None, epoch: int | None = None, author: str | None = None
+    ) -> int:
+        """Commits an Arrow table, or a DataFrame of pandas or Polars, exactly once. Returns the version.
+
+        With `app` and `epoch`, nothing changes if that app has committed this epoch or a later one. The version is
+        then the table's newest, as it is when there are no rows.
+        """
+        if (app is None) != (epoch is None):
+            raise BadRequestError("Give both 'app' and 'epoch', or neither.")
+        return _append.append(self._routes, as_arrow(rows), {"app": app, "epoch": epoch, "author": author})
+
+    def scan(
+        self, where: str | None = None, version: int | None = None, *, columns: Sequence[str] | None = None
+    ) -> Scan:
+        """Plans a read of the rows that match a SQL condition, at the newest version unless one is given."""
+        return Scan(self._routes, where, version, columns)
+
+    def history(self, limit: int = 100, *, before: int | None = None) -> list[Commit]:
+        """Up to 1,000 versions, newest first."""
+        return _log.history(self._routes, limit, before)
+
+    def changes(self, after: int, *, wait_seconds: int = 0) -> Iterator[Change]:
+        """The versions from `after` + 1 to the newest. If there is none yet, waits for one, for 60 s at most."""
+        return _log.changes(self._routes, after, wait_seconds)

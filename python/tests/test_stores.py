@@ -1,0 +1,71 @@
+"""What Python writes, Java reads, and the other way round. Each commit lands once. On a directory and on S3."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import rig
+from samples import EVERY_TYPE, SCALARS, shown
+
+import ledgerline
+
+IDS = pa.schema([("id", pa.int64())])
+
+
+class DirectoryTest(rig.Cluster):
+    def test_java_and_python_agree_on_every_type(self) -> None:
+        plain, split = self.new_table(EVERY_TYPE.schema), self.new_table(EVERY_TYPE.schema, *SCALARS)
+        by_java = self.new_table(EVERY_TYPE.schema, *SCALARS)
+        source = self.folder / "source.parquet"
+        pq.write_table(EVERY_TYPE, source)
+
+        self.assertEqual([plain.append(EVERY_TYPE), split.append(EVERY_TYPE)], [1, 1])
+        self.command("append", by_java.name, str(source))
+
+        for table in (plain, split, by_java):
+            self.assertEqual(shown(table.scan().to_table()), shown(EVERY_TYPE))
+        for table in (plain, split):
+            self.assertNotIn("notice", self.command("verify", table.name, "--data").lower())
+        ours, theirs = ({str(sorted(f.partition_values.items())) for f in t.scan().files} for t in (split, by_java))
+        self.assertEqual(ours, theirs)
+        counts = [f"(SELECT count(*) FROM (FROM {t.name} INTERSECT FROM '{source}'))" for t in (plain, split)]
+        counts += [f"(SELECT count(*) FROM {plain.name} WHERE {where})" for where in ("wide > 1e300", "box.w > 5")]
+        answer = self.command("query", f"SELECT [{', '.join(counts)}] AS counts", "--format", "json")
+        self.assertEqual(json.loads(answer), {"counts": [5, 5, 1, 1]})
+
+        self.command("delete", plain.name, "--where", "id = 1")
+        self.assertEqual(shown(plain.scan().to_table()), shown(EVERY_TYPE.take([0, 2, 3, 4])))
+        self.assertEqual(shown(plain.scan(version=1).to_table()), shown(EVERY_TYPE))
+        self.assertEqual([change.removes for change in plain.changes(1)], [[plain.scan(version=1).files[0].path]])
+
+    def test_a_commit_whose_reply_is_lost_lands_once(self) -> None:
+        table = self.new_table(IDS)
+        replies: list[bytes] = []
+
+        def lose_the_first_two(body: bytes) -> bytes | None:
+            replies.append(body)
+            return [None, body[:3], body][len(replies) - 1]
+
+        through = ledgerline.connect(self.proxy(self.url, "/commits", lose_the_first_two)).table(table.name)
+
+        self.assertEqual(through.append(pa.table({"id": [7]})), 1)
+        self.assertEqual((len(replies), table.scan().to_table()["id"].to_pylist()), (3, [7]))
+
+    def test_writers_go_on_when_the_sequencer_is_killed_before_its_reply(self) -> None:
+        process, doomed = self.start_coordinator()
+        ledgerline.connect(doomed).create_table("killed", IDS).append(pa.table({"id": [0]}))
+        dying = self.proxy(doomed, "/commits", lambda body: process.kill())
+        # Each client begins at a coordinator that it draws at random.
+        tables = [ledgerline.connect([dying] * 9 + [self.url]).table("killed") for _ in range(12)]
+
+        with ThreadPoolExecutor(4) as threads:
+            versions = list(threads.map(lambda n: tables[n].append(pa.table({"id": [n + 1]})), range(12)))
+
+        self.assertEqual(process.wait(60), -9)
+        self.assertEqual(sorted(versions), list(range(2, 14)))
+        self.assertEqual(sorted(tables[0].scan().to_table()["id"].to_pylist()), list(range(13)))
+
+
+class S3Test(DirectoryTest):
+    on_s3 = True

@@ -1,0 +1,322 @@
+"""Appends, scans and the log, against a coordinator on a directory."""
+
+import itertools
+import json
+import random
+import shutil
+import tempfile
+from datetime import UTC, date, datetime
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import rig
+from samples import EVERY_TYPE, SCALARS, shown
+
+import ledgerline
+
+IDS = pa.schema([("id", pa.int64())])
+ONE = pa.table({"id": [1]})
+NUMBERS = ["0", "-0.0", "1", "0.1", "0.105", "-128", "127.5", "12", "9223372036854775807", "-99.99"]
+TIMES = ["DATE '2026-12-01'", "TIMESTAMP '2026-12-01 08:00:00'", "TIMESTAMP '1969-12-31 23:59:59.999999'"]
+LITERALS = {
+    **dict.fromkeys(["tiny", "small", "medium", "big", "cents"], NUMBERS),
+    **dict.fromkeys(["wide", "box.w"], ["0", "0.1", "-1", "1e300", "'NaN'", "'-Infinity'"]),
+    **dict.fromkeys(["day", "instant", "wall"], TIMES),
+    **dict.fromkeys(["text", 'BOX."inner".s'], ["'a'", "'it''s a/b=%\\'", "'\uffff'", f"'{'😀' * 100}z'", "''"]),
+    "flag": ["TRUE", "FALSE"],
+}
+
+
+def random_condition(draw: random.Random, depth: int = 2) -> str:
+    maybe_not = draw.choice(["", "NOT "])
+    if depth and draw.random() < 0.5:
+        left, right = random_condition(draw, depth - 1), random_condition(draw, depth - 1)
+        return draw.choice(["({})", "{}"]).format(f"{maybe_not}({left}) {draw.choice(['AND', 'OR'])} {right}")
+    name = draw.choice(list(LITERALS))
+    a, b = draw.choices([*LITERALS[name], "NULL"], k=2)
+    operator = draw.choice(["=", "<>", "!=", "<", "<=", ">", ">="])
+    terms = [f"{name} {operator} {a}", f"{a} {operator} {name}", f"{name} {maybe_not}BETWEEN {a} AND {b}"]
+    terms += [
+        f"{name} {maybe_not}IN ({a}, {b})",
+        f"{name} IS {maybe_not}NULL",
+        f"{name} IS {maybe_not}DISTINCT FROM {a}",
+    ]
+    return draw.choice(terms)
+
+
+def ids(table: ledgerline.Table, where: str | None = None) -> list[int]:
+    return sorted(table.scan(where, columns=["id"]).to_table()["id"].to_pylist())
+
+
+def engine() -> duckdb.DuckDBPyConnection:
+    connection = duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2})
+    return connection.execute("SET TimeZone = 'UTC'")
+
+
+class TableTest(rig.Cluster):
+    def register(self, table: ledgerline.Table, rows: pa.Table, add: dict[str, Any], **options: Any) -> None:
+        """Commits a file as another writer would."""
+        file = Path(add.get("root", self.location(table)), add["path"])
+        pq.write_table(rows, file, **options)
+        self.http("POST", f"{table.name}/commits", {"add": {**add, "size": file.stat().st_size}})
+
+    def test_conditions_match_the_rows_that_duckdb_finds(self) -> None:
+        whole, by_row = self.new_table(EVERY_TYPE.schema), self.new_table(EVERY_TYPE.schema, "id")
+        whole.append(EVERY_TYPE)
+        by_row.append(EVERY_TYPE)
+        oracle = engine()
+        oracle.from_arrow(EVERY_TYPE).to_table("sample")
+        draw = random.Random(7)
+        for where in [random_condition(draw) for _ in range(150)]:
+            expected = [n for n, holds in oracle.sql(f"SELECT id, {where} FROM sample").fetchall() if holds]
+            self.assertEqual((ids(whole, where), ids(by_row, where)), (expected, expected), where)
+
+    def test_literals_are_exact_and_statistics_hide_no_row(self) -> None:
+        tables = [self.new_table(EVERY_TYPE.schema, *by) for by in ([], ["id"], SCALARS)]
+        cases = {
+            "single = 0.1": [0],
+            "single IN (0, 'NaN')": [2, 3],
+            "single > 1e39": [3],
+            "single < -1e400 OR single = 1e-60": [1],
+            "wide = 9007199254740993": [],
+            "wide < 9007199254740993": [0, 1, 2],
+            "big = 9007199254740993": [0],
+            "big < 'NaN' AND tiny > -1e30": [0, 1, 2, 3],
+            f"price < -{'9' * 36}.98": [1],
+            "price IN ('0.1', 12, 0.001)": [0, 3],
+            "instant = '2026-12-01T09:00:00+01:00'": [0],
+            "wall > '1969-12-31 23:59:59.9999985' AND day < '1970-01-01'": [2],
+            "text LIKE 'Gda_sk_'": [1],
+            "text LIKE '%=!%\\' ESCAPE '!'": [0],
+            "text NOT LIKE '%z'": [0, 1, 2],
+            "raw = X'6162' OR raw > 'z'": [0, 2],
+            "flag": [0, 2],
+            "flag IS NOT TRUE": [1, 3, 4],
+            "NOT `flag` AND 1 = 1": [1, 3],
+            "tags IS NULL AND fees IS NULL AND box IS NULL": [4],
+            "id NOT IN (1, NULL) OR FALSE OR 2 <> 2": [],
+            "TRUE": [0, 1, 2, 3, 4],
+            "(" * 99 + "id = 1" + ")" * 99: [1],
+        }
+        for table in tables:
+            table.append(EVERY_TYPE)
+            for where, expected in cases.items():
+                self.assertEqual(ids(table, where), expected, where)
+        self.assertEqual(len(tables[1].scan("box.w = -1").files), 2)
+        self.assertEqual(len(tables[1].scan("instant = '2026-12-01 08:00:00'").files), 1)
+        for where, named in {
+            "id + 1 = 2": r"\+",
+            "id = 1 -- one": "--",
+            "day = CAST('2026-12-01' AS DATE)": "CAST",
+        }.items():
+            self.assertRaisesRegex(ledgerline.BadRequestError, named, tables[0].scan, where)
+
+    def test_rows_that_do_not_fit_are_refused_before_anything_is_written(self) -> None:
+        needed = pa.struct([pa.field("n", pa.int64(), nullable=False)])
+        schema = EVERY_TYPE.schema.set(0, pa.field("id", pa.int64(), nullable=False)).append(pa.field("need", needed))
+        table = self.new_table(schema, "text")
+        cases: list[tuple[str, Any, str]] = [
+            ("id", pa.array([None], pa.int64()), "NOT NULL"),
+            ("need", [{"n": None}], "'need.n' is NOT NULL"),
+            ("other", [1], "no column 'other'"),
+            ("ID", [1], "twice"),
+            ("box", [{"x": 1}], "no column 'box.x'"),
+            ("tiny", [128], "cannot hold 128"),
+            ("big", [1.5], "cannot hold 1.5"),
+            ("big", pa.array([2**63], pa.uint64()), "cannot hold"),
+            ("big", ["1"], "string in the rows"),
+            ("big", pa.array([1], pa.duration("s")), "duration"),
+            ("flag", [1], "int64 in the rows"),
+            ("single", [0.1], "cannot hold 0.1"),
+            ("wide", [2**53 + 1], "cannot hold"),
+            ("cents", [Decimal("0.001")], "cannot hold"),
+            ("cents", [100], "cannot hold"),
+            ("instant", [datetime(2026, 1, 1)], "with a time zone"),
+            ("wall", [datetime(2026, 1, 1, tzinfo=UTC)], "without a time zone"),
+            ("wall", pa.array([1], pa.timestamp("ns")), "cannot hold"),
+            ("day", [datetime(2026, 1, 1, 8)], "cannot hold"),
+            ("text", [b"\xff"], "not UTF-8"),
+            ("text", [""], "empty value"),
+            ("tags", [[1]], "'tags.element'"),
+            ("fees", [[{"key": "a", "value": None}] * 2], "same key twice"),
+        ]
+        for name, values, problem in cases:
+            rows = pa.table({"id": [1], "text": ["a"], name: values})
+            with self.subTest(name, values=values):
+                self.assertRaisesRegex(ledgerline.SchemaError, problem, table.append, rows)
+        self.assertRaisesRegex(ledgerline.SchemaError, "partition column 'text'", table.append, ONE)
+        self.assertRaisesRegex(ledgerline.SchemaError, "NOT NULL", table.append, pa.table({"text": ["a"]}))
+        self.assertRaises(ledgerline.SchemaError, table.append, 5)
+        noon = datetime(2026, 1, 1, 12)
+        for times in ([noon.date(), noon], [noon, noon.replace(tzinfo=UTC)], [pd.Timestamp(1), None]):
+            frame = pd.DataFrame({"id": 1, "text": "a", "wall": pd.Series(times, dtype=object)})
+            self.assertRaisesRegex(ledgerline.SchemaError, "'wall' (mixes|has)", table.append, frame)
+        self.assertEqual([each.name for each in self.location(table).iterdir()], ["_ledgerline"])
+        self.assertEqual(table.append(pa.table({"id": [1, 2], "text": ["a", "a"], "need": [None, {"n": 1}]})), 1)
+
+    def test_frames_and_slices_keep_their_values(self) -> None:
+        for rows in (pl.DataFrame(EVERY_TYPE), pa.concat_tables([EVERY_TYPE[3:], EVERY_TYPE[1:3], EVERY_TYPE[:1]])):
+            table = self.new_table(EVERY_TYPE.schema)
+            table.append(rows)
+            self.assertEqual(shown(table.scan().to_table()), shown(EVERY_TYPE))
+        times = pd.to_datetime(["2026-12-01 09:00", "2026-12-02 00:00"]).as_unit("ns")
+        given = {"ID": [8, 9], "tiny": [1, None], "cents": [0.1, 3], "text": pd.Categorical(["a", "b"])}
+        frame = pd.DataFrame({**given, "instant": times.tz_localize("Europe/Warsaw"), "day": times.normalize()})
+        table.append(frame.set_index("ID"))
+        table.append(pl.DataFrame({"id": [10], "text": ["c"]}, {"id": pl.UInt8, "text": pl.Categorical}))
+
+        found = table.scan("id IN (8, 10)", columns=["tiny", "cents", "text", "instant", "day"]).to_table()
+        self.assertEqual(
+            [list(row.values()) for row in found.sort_by("text").to_pylist()],
+            [
+                [1, Decimal("0.1"), "a", datetime(2026, 12, 1, 8, tzinfo=UTC), date(2026, 12, 1)],
+                [None, None, "c", None, None],
+            ],
+        )
+
+    def test_duckdb_polars_and_pandas_read_the_dataset(self) -> None:
+        table = self.new_table(EVERY_TYPE.schema, "flag")
+        self.assertEqual(table.scan().to_dataset().to_table(), table.schema().empty_table())
+        table.append(EVERY_TYPE)
+        dataset = table.scan("id <> 2").to_dataset()
+
+        self.assertEqual(shown(dataset.to_table()), shown(EVERY_TYPE.take([0, 1, 3, 4])))
+        self.assertEqual(engine().from_arrow(dataset).filter("id > 0").sum("id").fetchall(), [(8,)])
+        self.assertEqual(pl.scan_pyarrow_dataset(dataset).filter(pl.col("flag")).collect()["id"].to_list(), [0])
+        self.assertEqual(dataset.to_table(columns=["id"]).to_pandas()["id"].sum(), 8)
+        self.assertEqual(table.scan("id <> 2").to_reader().read_all().num_rows, 4)
+
+    def test_damage_is_found_wherever_it_lies(self) -> None:
+        table = self.new_table(IDS)
+        table.append(pa.table({"id": range(20_000)}))
+        scan = table.scan()
+        file = self.location(table) / scan.files[0].path
+        sound = file.read_bytes()
+        for at in [0, 70_000, *range(len(sound) - 400, len(sound))]:
+            file.write_bytes(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :])
+            self.assertRaisesRegex(ledgerline.CorruptError, file.name, scan.to_table)
+        file.write_bytes(sound[:70_000] + bytes([sound[70_000] ^ 1]) + sound[70_001:])
+        self.assertRaises(ledgerline.CorruptError, scan.to_dataset().to_table)
+        with self.assertRaisesRegex(AssertionError, "at offset 65536 do not match their checksum"):
+            self.command("verify", table.name, "--data")
+        file.unlink()
+        self.assertRaisesRegex(ledgerline.CorruptError, "missing", scan.to_table)
+
+    def test_imported_files_and_added_columns_go_by_physical_names(self) -> None:
+        def mapped(name: str, kind: object, physical: str, number: int) -> dict[str, Any]:
+            metadata = {"delta.columnMapping.physicalName": physical, "delta.columnMapping.id": number}
+            return {"name": name, "type": kind, "metadata": metadata}
+
+        root = self.enterContext(tempfile.TemporaryDirectory())
+        box = {"type": "struct", "fields": [mapped("w", {"type": "array", "elementType": "long"}, "col-w", 9)]}
+        schema = [mapped("id", "long", "box", 4), mapped("box", box, "id", 7), mapped("day", "date", "col-d", 2)]
+        self.http("PUT", "imported", {"schema": schema, "partitionBy": ["day"], "root": root})
+        table = self.client.table("imported")
+        stored = pa.table({"BOX": pa.array([1], pa.int32()), "id": [{"col-w": [5], "dropped": 1}], "gone": [0]})
+        self.register(table, stored, {"path": "a%20b.parquet", "root": root, "partitionValues": {"day": "2026-12-01"}})
+        self.http("PATCH", "imported", {"addColumns": [{"name": "note", "type": "string"}]})
+        new = {"id": 2, "box": {"w": [6]}, "day": None, "note": "n"}
+        table.append(pa.Table.from_pylist([new]))
+
+        old = {"id": 1, "box": {"w": [5]}, "day": date(2026, 12, 1), "note": None}
+        self.assertEqual(table.scan().to_table().sort_by("id").to_pylist(), [old, new])
+        self.assertEqual(table.scan("note IS NULL", columns=["day"]).to_table().to_pylist(), [{"day": old["day"]}])
+        self.assertEqual(table.scan(version=1).schema.names, ["id", "box", "day"])
+        self.assertEqual([file.root for file in table.scan("id = 1").files], [root])
+        path = table.scan("day IS NULL").files[0].path
+        written = pq.read_schema(self.location(table) / path)
+        fields = [written.field(0), written.field(1).type[0], written.field(1).type[0].type.value_field]
+        self.assertEqual([int(each.metadata[b"PARQUET:field_id"]) for each in fields], [4, 9, 2**30 + 1])
+        self.assertEqual(json.loads(self.command("query", "FROM imported WHERE id = 2", "--format", "json")), new)
+
+    def test_old_spellings_of_time_are_read_exactly_or_refused(self) -> None:
+        def holding(times: pa.Array, spark: str) -> ledgerline.Scan:
+            table = self.new_table([{"name": "t", "type": "timestamp"}])
+            rows = pa.table({"t": times}, metadata={"org.apache.spark.version": spark})
+            self.register(table, rows, {"path": "a.parquet"}, use_deprecated_int96_timestamps=True)
+            return table.scan()
+
+        far = pa.array([datetime(1500, 1, 1, tzinfo=UTC), None, datetime(9999, 1, 1, tzinfo=UTC)])
+        self.assertEqual(holding(far, "3.5.0").to_table()["t"].to_pylist(), far.to_pylist())
+        self.assertEqual(holding(far[1:], "2.4.8").to_table()["t"].to_pylist(), far[1:].to_pylist())
+        self.assertRaisesRegex(ledgerline.BadRequestError, "legacy calendar", holding(far, "2.4.8").to_table)
+        finer = holding(pa.array([1], pa.timestamp("ns")), "3.5.0")
+        self.assertRaisesRegex(ledgerline.BadRequestError, "finer than a microsecond", finer.to_table)
+
+    def test_a_cut_off_reply_is_never_used(self) -> None:
+        table = self.new_table(IDS)
+        table.append(ONE)
+        cuts = itertools.cycle([True, False])
+
+        def through(route: str, damage: Any, seconds: float) -> ledgerline.Table:
+            return ledgerline.connect(self.proxy(self.url, route, damage), retry_seconds=seconds).table(table.name)
+
+        self.assertRaisesRegex(ledgerline.BusyError, "cut off", through("/files", lambda body: body[:-8], 0).scan)
+        self.assertEqual(ids(through("/files", lambda body: body[:-8] if next(cuts) else body, 60)), [1])
+        endless = through("/changes", lambda body: body[: body.index(b'{"end"')], 0)
+        self.assertRaisesRegex(ledgerline.BusyError, "cut off", list, endless.changes(0))
+
+    def test_vacuum_takes_the_files_of_a_refused_append_and_leaves_those_of_an_unsure_one(self) -> None:
+        table = self.new_table(IDS)
+        unsure = ledgerline.connect(self.proxy(self.url, "/commits", lambda body: None), retry_seconds=0)
+        self.assertRaises(ledgerline.OutcomeUnknownError, unsure.table(table.name).append, ONE)
+        reader = ledgerline.connect(self.url, token=rig.TOKENS["read"]).table(table.name)
+        self.assertRaises(ledgerline.ForbiddenError, reader.append, ONE)
+        table.append(pa.table({"id": [2]}))
+        folder = self.location(table)
+        notes = list(folder.glob("_staging/*"))
+        self.assertEqual((len(notes), len(list(folder.glob("*.parquet")))), (2, 3))
+
+        for note in notes:
+            _, millis, rest = note.name.split("-", 2)
+            note.rename(note.with_name(f"write-{int(millis) - 2 * 86_400_000:015d}-{rest}"))
+        self.http("POST", f"{table.name}/vacuum")
+
+        self.assertEqual((list(folder.glob("_staging/*")), len(list(folder.glob("*.parquet")))), ([], 2))
+        self.assertEqual(ids(reader), [1, 2])
+
+    def test_an_append_whose_files_have_gone_is_not_confirmed(self) -> None:
+        table = self.new_table(IDS, "id")
+        folder = self.location(table)
+        url = self.proxy(self.url, "/commits", lambda body: (shutil.rmtree(folder / "id=1"), body)[1])
+        through = ledgerline.connect(url).table(table.name)
+        self.assertRaisesRegex(ledgerline.OutcomeUnknownError, "now lacks id=1/", through.append, ONE)
+
+    def test_names_may_hold_any_sign(self) -> None:
+        rows = pa.table({"id": [1], "a.b": [2], "a": [{"b": 3, "c": 4}], 'x"/ é': ["../.."], "order": [5]})
+        table = self.new_table(rows.schema, 'x"/ é')
+        table.append(rows)
+        self.assertEqual(table.scan('"a.b" = 2 AND a.b = 3 AND "x""/ é" > \'\' AND order = 5').to_table(), rows)
+        self.assertEqual(table.scan(columns=["a.b"]).to_table(), rows.select(["a.b"]))
+
+    def test_history_changes_and_epochs(self) -> None:
+        table = self.new_table(IDS)
+        self.assertEqual(table.append(IDS.empty_table()), 0)
+        versions = [table.append(ONE, app="a&b", epoch=epoch, author="Zoë") for epoch in (1, 1, 2)]
+
+        self.assertEqual((versions, ids(table), table.version()), ([1, 1, 2], [1, 1], 2))
+        [commit] = table.history(1, before=2)
+        self.assertEqual((commit.version, commit.operation, commit.author, commit.added), (1, "append", "Zoë", 1))
+        first, second = table.changes(0)
+        self.assertEqual((first.commit, first.adds, second.commit.version), (commit, table.scan(version=1).files, 2))
+        self.assertEqual(list(table.changes(2, wait_seconds=1)), [])
+        self.assertEqual(table.append(IDS.empty_table(), app="a&b", epoch=3), table.append(ONE, app="a&b", epoch=3))
+        self.assertEqual(ids(table), [1, 1])
+
+    def test_refusals_have_the_codes_of_the_api(self) -> None:
+        table = self.new_table(IDS)
+        self.assertRaises(ledgerline.ConflictError, self.client.create_table, table.name, IDS)
+        self.assertRaises(ledgerline.NotFoundError, self.client.table, "absent")
+        self.assertRaises(ledgerline.UnauthorizedError, ledgerline.connect(self.url, token="wrong").table, table.name)
+        self.assertRaises(ledgerline.BadRequestError, ledgerline.connect, "127.0.0.1:1")
+        self.http("DELETE", table.name)
+        self.client.create_table(table.name, IDS)
+        with self.assertRaises(ledgerline.NotFoundError) as refusal:
+            table.append(ONE)
+        self.assertEqual(refusal.exception.code, "not_found")
