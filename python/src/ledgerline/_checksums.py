@@ -51,7 +51,7 @@ def _block_sums(body: memoryview) -> bytes:
 
 
 def _footer_start(file: memoryview) -> int:
-    if len(file) < _TRAILER_BYTES or file[-4:] != b"PAR1":
+    if len(file) < _TRAILER_BYTES or bytes(file[-4:]) != b"PAR1":
         return -1
     return len(file) - _TRAILER_BYTES - int.from_bytes(file[-_TRAILER_BYTES:-4], "little")
 

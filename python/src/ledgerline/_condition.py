@@ -170,7 +170,7 @@ def _name(token: str) -> str:
 
 def _reference(operand: _Reference | Literal) -> _Reference:
     if not isinstance(operand, _Reference):
-        raise ValueError(f"{operand} in place of a column")
+        raise ValueError(f"{operand!s} in place of a column")
     return operand
 
 
@@ -203,6 +203,6 @@ def _comparison(left: _Reference | Literal, operator: str, right: _Reference | L
         comparand = Comparand(right, left.kind)
         return lambda rows: comparand.compare(left.values(rows), operator)
     if not isinstance(left, Decimal | bool) or not isinstance(right, Decimal | bool):
-        raise ValueError(f"{left} without a column")
+        raise ValueError(f"{left!s} without a column")
     holds = pa.scalar(("<" if left < right else ">" if left > right else "=") in operator)
     return lambda rows: holds

@@ -36,7 +36,6 @@ final class Programs {
         command.environment()
                 .putAll(Map.of(
                         "LEDGERLINE_COORDINATOR", served.url(),
-                        "PYTHONPATH", "../examples/python",
                         "PYTHONUTF8", "1",
                         "AWS_EC2_METADATA_DISABLED", "true",
                         "no_proxy", "127.0.0.1"));
