@@ -4,6 +4,8 @@ import itertools
 import json
 import random
 import shutil
+import subprocess
+import sys
 import tempfile
 from datetime import UTC, date, datetime
 from decimal import Decimal
@@ -190,7 +192,18 @@ class TableTest(rig.Cluster):
         self.assertEqual(engine().from_arrow(dataset).filter("id > 0").sum("id").fetchall(), [(8,)])
         self.assertEqual(pl.scan_pyarrow_dataset(dataset).filter(pl.col("flag")).collect()["id"].to_list(), [0])
         self.assertEqual(dataset.to_table(columns=["id"]).to_pandas()["id"].sum(), 8)
-        self.assertEqual(table.scan("id <> 2").to_reader().read_all().num_rows, 4)
+        self.assertEqual(sum(map(len, table.scan("id <> 2").to_batches())), 4)
+
+    def test_a_program_that_stops_reading_early_exits(self) -> None:
+        table = self.new_table(IDS, "id")
+        table.append(pa.table({"id": range(100)}))
+        program = f"""if True:
+            import duckdb, ledgerline
+            scan = ledgerline.connect("{self.url}").table("{table.name}").scan()
+            batches, rows = scan.to_batches(), scan.to_dataset()
+            print(len(next(batches)), len(duckdb.sql("FROM rows LIMIT 1").fetchall()), len(rows.head(1)))
+        """
+        self.assertEqual(subprocess.check_output([sys.executable, "-c", program], timeout=120), b"1 1 1\n")
 
     def test_damage_is_found_wherever_it_lies(self) -> None:
         table = self.new_table(IDS)
@@ -202,7 +215,7 @@ class TableTest(rig.Cluster):
             file.write_bytes(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :])
             self.assertRaisesRegex(ledgerline.CorruptError, file.name, scan.to_table)
         file.write_bytes(sound[:70_000] + bytes([sound[70_000] ^ 1]) + sound[70_001:])
-        self.assertRaises(ledgerline.CorruptError, scan.to_dataset().to_table)
+        self.assertRaises(ledgerline.CorruptError, scan.to_dataset)
         with self.assertRaisesRegex(AssertionError, "at offset 65536 do not match their checksum"):
             self.command("verify", table.name, "--data")
         file.unlink()

@@ -1,5 +1,6 @@
 """The rows of one version that match a condition."""
 
+import tempfile
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -42,19 +43,21 @@ class Scan:
         self._partition_by: list[str] = table["partitionBy"]
 
     def to_table(self) -> pa.Table:
-        return pa.Table.from_batches(self._batches(), self.schema)
-
-    def to_reader(self) -> pa.RecordBatchReader:
-        """Holds only a few files in memory at a time."""
-        return pa.RecordBatchReader.from_batches(self.schema, self._batches())
+        return pa.Table.from_batches(self.to_batches(), self.schema)
 
     def to_dataset(self) -> "ds.Dataset":
-        """For DuckDB, Polars and pandas. It reads nothing until it is scanned, and may be scanned again."""
-        from ._dataset import lazy_dataset  # pyarrow.dataset is slow to load.
+        """For DuckDB, Polars and pandas. The rows are read now, into a temporary file that goes with the dataset."""
+        import pyarrow.dataset as ds  # It is slow to load.
 
-        return lazy_dataset(self.schema, len(self.files), lambda index: self._read(self.files[index]))
+        # A lazy dataset would have Arrow's threads call Python, which hangs the process at its exit after a LIMIT.
+        with tempfile.NamedTemporaryFile(prefix="ledgerline-") as spool:
+            with pa.ipc.new_file(spool.name, self.schema) as writer:
+                for batch in self.to_batches():
+                    writer.write_batch(batch)
+            return ds.dataset(pa.ipc.open_file(pa.memory_map(spool.name)).read_all())
 
-    def _batches(self) -> Iterator[pa.RecordBatch]:
+    def to_batches(self) -> Iterator[pa.RecordBatch]:
+        """Holds only a few files in memory at a time."""
         with ThreadPoolExecutor(_FILES_AHEAD) as threads:
             reads: deque[Future[pa.Table]] = deque()
             for file in self.files:
