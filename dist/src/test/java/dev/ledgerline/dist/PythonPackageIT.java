@@ -78,10 +78,14 @@ class PythonPackageIT {
                 .redirectOutput(log.toFile());
         builder.environment()
                 .putAll(Map.of(
-                        "LEDGERLINE", folder.resolve("bin/ledgerline").toString(),
-                        "XDG_CACHE_HOME", folder.resolve("cache").toString(),
-                        "PYTHONPATH", folder.resolve("site") + ":" + folder.resolve("source/tests"),
-                        "PYTHONUTF8", "1"));
+                        "LEDGERLINE",
+                        folder.resolve("bin/ledgerline").toString(),
+                        "XDG_CACHE_HOME",
+                        folder.resolve("cache").toString(),
+                        "PYTHONPATH",
+                        folder.resolve("site") + ":" + folder.resolve("source/tests"),
+                        "PYTHONUTF8",
+                        "1"));
         Run run = new Run(builder.start(), log);
         started.add(run);
         return run;
