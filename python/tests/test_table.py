@@ -115,6 +115,8 @@ class TableTest(rig.Cluster):
         for where, named in {
             "id + 1 = 2": r"\+",
             "id = 1 -- one": "--",
+            "id ISNULL": "ISNULL",
+            "(id) = 1": "in parentheses",
             "day = CAST('2026-12-01' AS DATE)": "CAST",
         }.items():
             self.assertRaisesRegex(ledgerline.BadRequestError, named, tables[0].scan, where)

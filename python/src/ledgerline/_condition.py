@@ -98,6 +98,10 @@ class Condition:
             return self._in(_reference(subject))
         if self._take("like"):
             return self._like(_reference(subject))
+        if self._tokens[-1].lower() not in ("", ")", "and", "or"):
+            raise ValueError(self._tokens[-1])
+        if isinstance(subject, _Reference) and subject.kind != pa.bool_():
+            raise ValueError(f"'{'.'.join(subject.path)}' by itself, or in parentheses")
         return _comparison(subject, "=", True)
 
     def _in(self, column: _Reference) -> _Test:
