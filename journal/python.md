@@ -34,7 +34,10 @@ The package deletes no data file, even after a plain refusal. The note that it w
 there is no rule here to get wrong. The cost is a day's delay in freeing the space.
 
 pyarrow's own conversion of pandas' object columns takes the first value's type, and drops a later one's time, zone or nanoseconds.
-Such columns are checked value by value.
+Such columns are checked value by value. It also reads a number among dates as a day since 1970, and drops an index without a name,
+though that may hold a series' times. Polars exports an `Object` column as addresses in memory. All three were committed
+silently at first, and are refused. Arrow's cast of Polars' string views overflows unnoticed at 2 GiB, so text goes by way of
+64-bit offsets, and is measured there.
 
 ## Beside delta-rs
 

@@ -16,6 +16,7 @@ import uuid
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, ClassVar
+from unittest import mock
 
 import pyarrow as pa
 
@@ -27,6 +28,11 @@ TOKENS = {role: f"{role}-{uuid.uuid4().hex}" for role in ("admin", "write", "rea
 for _name in [name for name in os.environ if name.startswith(("AWS_", "MINIO_", "LEDGERLINE_"))]:
     del os.environ[_name]
 os.environ.update(AWS_EC2_METADATA_DISABLED="true", LEDGERLINE_TOKEN=TOKENS["admin"], no_proxy="127.0.0.1")
+
+
+def silence(seconds: float) -> Any:
+    """A context in which clients wait so long for a coordinator."""
+    return mock.patch("ledgerline._transport._SILENCE_SECONDS", seconds)
 
 
 def free_port() -> int:
@@ -45,6 +51,8 @@ class Cluster(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls) -> None:
+        # Tests count attempts, and a slow machine must add none.
+        cls.enterClassContext(silence(300))
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         (cls.folder / "tokens").write_text("".join(f"{role} {token}\n" for role, token in TOKENS.items()))
         cls.store = cls._start_minio() if cls.on_s3 else str(cls.folder / "store")

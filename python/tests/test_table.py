@@ -4,6 +4,7 @@ import itertools
 import json
 import random
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -11,6 +12,7 @@ from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import duckdb
 import pandas as pd
@@ -158,7 +160,7 @@ class TableTest(rig.Cluster):
         self.assertRaisesRegex(ledgerline.SchemaError, "NOT NULL", table.append, pa.table({"text": ["a"]}))
         self.assertRaises(ledgerline.SchemaError, table.append, 5)
         noon = datetime(2026, 1, 1, 12)
-        for times in ([noon.date(), noon], [noon, noon.replace(tzinfo=UTC)], [pd.Timestamp(1), None]):
+        for times in ([noon.date(), noon], [noon, noon.replace(tzinfo=UTC)], [pd.Timestamp(1), None], [noon, 0]):
             frame = pd.DataFrame({"id": 1, "text": "a", "wall": pd.Series(times, dtype=object)})
             self.assertRaisesRegex(ledgerline.SchemaError, "'wall' (mixes|has)", table.append, frame)
         self.assertEqual([each.name for each in self.location(table).iterdir()], ["_ledgerline"])
@@ -183,6 +185,33 @@ class TableTest(rig.Cluster):
                 [None, None, "c", None, None],
             ],
         )
+
+    def test_an_index_with_data_is_never_dropped(self) -> None:
+        table = self.new_table(pa.schema([("id", pa.int64()), ("wall", pa.timestamp("us"))]))
+        series = pd.DataFrame({"id": [1, 2]}, pd.date_range("2026-12-01", periods=2))
+        numbered = series.reset_index(drop=True)
+        for frame in (series, pd.concat({"north": numbered})):
+            self.assertRaisesRegex(ledgerline.SchemaError, "index has no name", table.append, frame)
+        self.assertEqual([table.append(each) for each in (series[:0], numbered.iloc[[1, 0]])], [0, 1])
+        table.append(series.rename_axis("wall"))
+        self.assertEqual(ids(table, "wall = '2026-12-02'"), [2])
+
+    def test_binary_takes_bytes_and_not_the_addresses_of_objects(self) -> None:
+        table = self.new_table(pa.schema([("raw", pa.binary())]))
+        objects = pl.DataFrame({"raw": pl.Series([b"ab"], dtype=pl.Object)})
+        self.assertRaisesRegex(ledgerline.SchemaError, "'raw' holds Python objects", table.append, objects)
+        table.append(pa.table({"raw": pa.array([b"ab"], pa.binary_view()).dictionary_encode()}))
+        self.assertEqual(table.scan().to_table()["raw"].to_pylist(), [b"ab"])
+
+    def test_text_beyond_32_bit_offsets_is_refused_and_its_parts_fit(self) -> None:
+        frame = pl.DataFrame({"id": [0, 1], "text": ["a" * 2**20, "b"]})[[0] * 2049 + [1]]
+        table = self.new_table(pa.schema([("id", pa.int64()), ("text", pa.string())]), "id")
+        self.assertRaisesRegex(ledgerline.SchemaError, "'text' holds over 2 GiB", table.append, frame)
+        chunks = [pa.table(part).cast(table.schema()) for part in (frame[:1], frame[-1:])]
+        rows = pa.concat_tables([chunks[0]] * 2049 + [chunks[1]])
+        self.assertRaisesRegex(ledgerline.SchemaError, "over 2 GiB", table.append, rows)
+        table.append(pa.table(frame).cast(table.schema().set(1, pa.field("text", pa.large_string())))[-1:])
+        self.assertEqual(table.scan().to_table(), chunks[1])
 
     def test_duckdb_polars_and_pandas_read_the_dataset(self) -> None:
         table = self.new_table(EVERY_TYPE.schema, "flag")
@@ -276,6 +305,14 @@ class TableTest(rig.Cluster):
         self.assertEqual(ids(through("/files", lambda body: body[:-8] if next(cuts) else body, 60)), [1])
         endless = through("/changes", lambda body: body[: body.index(b'{"end"')], 0)
         self.assertRaisesRegex(ledgerline.BusyError, "cut off", list, endless.changes(0))
+
+    def test_a_silent_coordinator_is_left_for_the_next(self) -> None:
+        table = self.new_table(IDS)
+        with socket.create_server(("127.0.0.1", 0)) as mute, rig.silence(0.2):
+            with mock.patch("random.randrange", return_value=0):
+                client = ledgerline.connect([f"http://127.0.0.1:{mute.getsockname()[1]}", self.url])
+            self.assertEqual(client.table(table.name).append(ONE), 1)
+        self.assertEqual(ids(table), [1])
 
     def test_vacuum_takes_the_files_of_a_refused_append_and_leaves_those_of_an_unsure_one(self) -> None:
         table = self.new_table(IDS)

@@ -10,6 +10,10 @@ from ._schema import Column, arrow_schema, is_bytes, is_list, is_text
 from .errors import SchemaError
 
 _CAST_FAILURES = (pa.ArrowInvalid, pa.ArrowNotImplementedError)
+# Arrow cannot take from views, and its direct cast to 32-bit offsets lets them overflow.
+_WITHOUT_VIEWS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
+_WITH_LONG_OFFSETS = _WITHOUT_VIEWS | {pa.string(): pa.large_string(), pa.binary(): pa.large_binary()}
+_BYTES_IN_AN_ARRAY = 2**31 - 1
 
 
 def to_stored(rows: pa.Table, columns: Sequence[Column]) -> pa.Table:
@@ -49,9 +53,8 @@ class _Conformer:
 
     def _array(self, array: pa.Array, column: Column, path: str, absent_parents: int = 0) -> pa.Array:
         if pa.types.is_dictionary(array.type):
-            # Arrow cannot take from string views, which Polars' categories are.
-            values = array.dictionary.cast(pa.string()) if is_text(array.type.value_type) else array.dictionary
-            array = values.take(array.indices)
+            values = array.dictionary
+            array = values.cast(_WITH_LONG_OFFSETS.get(values.type, values.type)).take(array.indices)
         elif pa.types.is_run_end_encoded(array.type):
             array = pc.run_end_decode(array)
         elif isinstance(array.type, pa.BaseExtensionType) and not self.is_input:
@@ -72,6 +75,8 @@ class _Conformer:
             return array
         if not self._is_convertible(array.type, target):
             raise SchemaError(f"'{path}' is {column.kind} in the table, and {array.type} in the rows. {_hint(target)}")
+        if is_text(target) or is_bytes(target):
+            array = _short_enough(array, path)
         converted = _converted(array, target)
         if converted is None:
             raise SchemaError(
@@ -146,6 +151,17 @@ def _repeats_a_key(offsets: pa.Array, keys: pa.Array) -> bool:
         keys = pc.add(keys, 0.0)  # Makes one key of both zeros.
     maps = pc.list_parent_indices(pa.ListArray.from_arrays(offsets, keys))
     return len(pa.table({"map": maps, "key": keys}).group_by(["map", "key"]).aggregate([])) < len(keys)
+
+
+def _short_enough(array: pa.Array, path: str) -> pa.Array:
+    """Text or bytes whose offsets fit in 32 bits."""
+    array = array.cast(_WITHOUT_VIEWS.get(array.type, array.type))
+    if array.get_total_buffer_size() <= _BYTES_IN_AN_ARRAY:
+        return array
+    if pc.sum(pc.binary_length(array)).as_py() > _BYTES_IN_AN_ARRAY:
+        raise SchemaError(f"'{path}' holds over 2 GiB. Append the rows in smaller parts.")
+    # A slice has the offsets of the whole, and its copy starts at 0.
+    return pa.concat_arrays([array])
 
 
 def _converted(array: pa.Array, target: pa.DataType) -> pa.Array | None:

@@ -2,6 +2,7 @@
 
 import sys
 from datetime import date, datetime
+from numbers import Integral
 from typing import Any
 
 import pyarrow as pa
@@ -12,7 +13,11 @@ from .errors import SchemaError
 def as_arrow(rows: Any) -> pa.Table:
     if not hasattr(rows, "__arrow_c_stream__"):
         raise SchemaError(f"The rows are a {type(rows).__name__}. Give an Arrow table or a DataFrame.")
-    pandas = sys.modules.get("pandas")
+    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
+    if polars and isinstance(rows, polars.DataFrame):
+        # Polars would hand over the objects' addresses in memory, as bytes.
+        if objects := [name for name, kind in rows.schema.items() if kind == polars.Object]:
+            raise SchemaError(f"'{objects[0]}' holds Python objects. Give it a type of Polars first.")
     try:
         if pandas and isinstance(rows, pandas.DataFrame):
             table = _from_pandas(rows)
@@ -25,7 +30,13 @@ def as_arrow(rows: Any) -> pa.Table:
 
 
 def _from_pandas(frame: Any) -> pa.Table:
-    # A named index is data. One without a name only numbers the rows.
+    # A named index is data. One without a name may only number the rows.
+    for level, name in enumerate(frame.index.names):
+        if name is None and len(frame) and frame.index.get_level_values(level).dtype.kind not in "iu":
+            raise SchemaError(
+                "The frame's index has no name, and holds more than row numbers."
+                " Name its column with rename_axis(), or leave it out with reset_index(drop=True)."
+            )
     if named := [name for name in frame.index.names if name is not None]:
         frame = frame.reset_index(named)
     table = pa.Table.from_pandas(frame, preserve_index=False)
@@ -41,8 +52,8 @@ def _has_times(kind: pa.DataType) -> bool:
 
 def _require_uniform_times(value: Any, path: str, seen: dict[str, str]) -> None:
     """Arrow gives Python objects the type of the first, and silently drops what that cannot hold."""
-    if isinstance(value, date) and value == value:  # NaT differs from itself.
-        kind = "dates" if not isinstance(value, datetime) else "instants" if value.tzinfo else "times without a zone"
+    if isinstance(value, date | Integral) and value == value:  # NaT differs from itself.
+        kind = _kind_of(value)
         if seen.setdefault(path, kind) != kind:
             raise SchemaError(f"'{path}' mixes {seen[path]} with {kind}. Convert them to one kind.")
         if getattr(value, "nanosecond", 0):
@@ -53,3 +64,9 @@ def _require_uniform_times(value: Any, path: str, seen: dict[str, str]) -> None:
     elif hasattr(value, "__iter__") and not isinstance(value, str | bytes):
         for inner in value:
             _require_uniform_times(inner, path, seen)
+
+
+def _kind_of(value: date | Integral) -> str:
+    if isinstance(value, datetime):
+        return "instants" if value.tzinfo else "times without a zone"
+    return "dates" if isinstance(value, date) else "numbers"

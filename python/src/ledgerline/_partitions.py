@@ -26,7 +26,10 @@ def split(stored: pa.Table, partition_columns: Sequence[Column]) -> list[tuple[P
     numbered = pa.table({**keys, "row": pa.arange(0, stored.num_rows)})
     groups = numbered.group_by(list(keys), use_threads=False).aggregate([("row", "list")])
     row_numbers = groups["row_list"].combine_chunks()
-    ordered = stored if len(groups) == 1 else stored.take(row_numbers.flatten())
+    try:
+        ordered = stored if len(groups) == 1 else stored.take(row_numbers.flatten())
+    except pa.ArrowInvalid as overflow:
+        raise SchemaError("A column holds over 2 GiB. Append the rows in smaller parts.") from overflow
     offsets = row_numbers.offsets.to_pylist()
     return [
         (
