@@ -69,6 +69,11 @@ final class DurableLog {
         isLost = true;
     }
 
+    /** Whether the log is sealed, and the next record is not durable yet. */
+    boolean awaitsRecord() {
+        return seal != null;
+    }
+
     /** Whether the last record that has been passed frees the name. */
     boolean isFree() {
         return isFree;

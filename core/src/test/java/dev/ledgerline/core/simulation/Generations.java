@@ -52,6 +52,7 @@ final class Generations {
         A_FOLDER_IS_USED_ONCE,
         ONLY_A_LOST_TABLE_IS_CORRUPT,
         A_DROPPED_TABLE_NEVER_COMES_BACK,
+        NOBODY_HEARS_OF_A_DROP_BEFORE_ITS_RECORD,
         A_PLAN_HAS_THE_FILES_OF_THE_TABLE_THAT_IT_NAMES
     }
 
@@ -150,10 +151,16 @@ final class Generations {
     /** As somebody does by hand, whether or not the table has been dropped. */
     void removeFolder(Generation table) {
         follow();
+        if (hasOnlyASeal(table)) {
+            // Nobody may have heard of this drop yet, and its only trace goes with the folder.
+            world.truth.count("seal lost before its record");
+            table.dropped = false;
+        }
         if (!table.dropped) {
             table.isLost = true;
             log.lose();
         }
+        world.scheduler.note("the folder " + table.location + " is removed");
         world.truth.count("removed folder");
         world.store.objects().delete(world.store.objects().list(table.location + "/", "", Integer.MAX_VALUE));
     }
@@ -195,6 +202,7 @@ final class Generations {
                 answer);
         request.answer = answer;
         if (request.kind == Kind.DROP) {
+            require(Rule.NOBODY_HEARS_OF_A_DROP_BEFORE_ITS_RECORD, !hasOnlyASeal(table), request);
             table.knownDroppedFrom = Math.min(table.knownDroppedFrom, requests.size() + 1);
         }
     }
@@ -207,6 +215,11 @@ final class Generations {
                     request.liveCopies > 0 || request.effect == null,
                     request,
                     code);
+        }
+        // The other kinds may also miss a version or a merge.
+        if (code == ErrorCode.NOT_FOUND
+                && Set.of(Kind.DROP, Kind.COMMIT, Kind.ALTER).contains(request.kind)) {
+            require(Rule.NOBODY_HEARS_OF_A_DROP_BEFORE_ITS_RECORD, !hasOnlyASeal(request.table), request, code);
         }
         boolean meetsLoss =
                 code == ErrorCode.CORRUPT && request.kind != Kind.DROP && request.table != null && request.table.isLost;
@@ -245,6 +258,10 @@ final class Generations {
                 refusal.code() != ErrorCode.CORRUPT || meetsLoss,
                 "a plan",
                 refusal.detail());
+    }
+
+    private boolean hasOnlyASeal(Generation table) {
+        return table.equals(newest) && log.awaitsRecord();
     }
 
     private boolean followsItsDrop(Request repeat) {

@@ -77,6 +77,26 @@ class NameRacesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void aSealThatIsRemovedBeforeAnyoneHasMetItLeavesADamagedTableThatAnotherDropEnds(boolean remote) {
+        Node dropper = start(cluster, "dropper", remote);
+        Node reader = start(cluster, "reader", remote);
+        dropper.append(2);
+        reader.assertCurrent();
+        dropper.store.crashAt(0, Kind.CREATE.of(Catalog.nameOf(NAME, 1)));
+        assertThat(outcomeOf(() -> drop(dropper, "first"))).isEqualTo("crash");
+
+        removeFolder(cluster, NAME);
+
+        assertRefused(ErrorCode.CORRUPT, cluster.start()::version);
+        drop(cluster.start(), "second");
+        assertRefused(ErrorCode.NOT_FOUND, reader::version);
+        reader.ledger.create(NAME, Cluster.DEFINITION);
+        assertRefused(ErrorCode.NOT_FOUND, () -> drop(cluster.start(), "first"));
+        assertThat(reader.version()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void aCoordinatorThatMissedTheDropGoesOnWithTheNextTable(boolean remote) {
         List<Node> stale =
                 List.of(start(cluster, "a", remote), start(cluster, "b", remote), start(cluster, "c", remote));
