@@ -78,6 +78,10 @@ Stopping for a hole in the middle would have been worse than 0.3, whose next che
 
 `LostSlotsSimulationTest` first demanded that no coordinator ever goes below a version that it has passed on to a client. That failed in 14 of 640 seeds: the end of the log was lost, the coordinator had only forwarded
 the commit, and the sequencer had yet to look. Such a coordinator holds no evidence. A client that sends its position does, and the table stops once the sequencer has looked, which the test now demands.
+That first excused every coordinator, also after a removed folder, and no longer asked at all whether an answer was as new as the others'. The test now asks that, and excuses only a coordinator that had not seen the version.
+
+Seed 108 of `SimulationTest` removed a folder between a seal and its record, after the sealing process had died. Another drop then found a damaged log and published its own record, which is right, since nobody had heard
+of the first. The oracle had counted the table as dropped from the seal on. It now counts it as lost, and demands what makes that safe: no drop is acknowledged, and no write told that the table is gone, before the record is durable.
 
 ## A sequencer that replaced itself
 

@@ -26,8 +26,9 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Three coordinators commit, read, take over and stall, and at some moment objects that the store had confirmed vanish.
- * A coordinator that never saw the lost end of a log cannot know of it until one that did has looked, so answers may
- * disagree meanwhile, but only if nothing else shows the loss, and only in a table that then stops. {@code -Dseeds=1-10000} runs other seeds.
+ * A coordinator that never saw the lost end of a log cannot know of it until one that did has looked, so its answers
+ * may disagree meanwhile, but only about versions that it had not seen, and only in a table that then stops. {@code
+ * -Dseeds=1-10000} runs other seeds.
  */
 class LostSlotsSimulationTest {
     private static final String SEEDS = System.getProperty("seeds", "1-60");
@@ -66,7 +67,10 @@ class LostSlotsSimulationTest {
         private final Map<String, Long> acknowledged = new HashMap<>();
 
         private final Map<Bench.Node, Plan> lastServed = new HashMap<>();
-        private boolean mayDisagree;
+        /** The version that each coordinator had when the end of the log was lost. Empty after any other loss. */
+        private final Map<Bench.Node, Long> seenAtLoss = new HashMap<>();
+
+        private long newestAnswered;
         private boolean hasDisagreed;
         private boolean isLoaded = true;
         private boolean isDamaged;
@@ -127,7 +131,9 @@ class LostSlotsSimulationTest {
                         case SLOTS -> slots.subList(from, Math.min(slots.size(), from + 1 + bench.random.nextInt(8)));
                         case FOLDER -> objects.list(folder, "", Integer.MAX_VALUE);
                     });
-            mayDisagree = objects.size(slots.get(slots.size() - 1)) < 0;
+            if (loss != Loss.FOLDER && objects.size(slots.get(slots.size() - 1)) < 0) {
+                nodes.forEach(node -> seenAtLoss.put(node, seenBy(node)));
+            }
         }
 
         /** Otherwise the loss took nothing that anyone needs, and every acknowledged commit is served. */
@@ -155,6 +161,7 @@ class LostSlotsSimulationTest {
         private void commit(Bench.Node node) {
             String path = "file-" + files++;
             long before = seenBy(node);
+            long due = newestAnswered;
             byte[] add =
                     "{\"add\":{\"path\":\"%s\",\"size\":1}}\n".formatted(path).getBytes(UTF_8);
             long version = node.ledger
@@ -162,12 +169,19 @@ class LostSlotsSimulationTest {
                     .commitLines(add, add.length, CommitOptions.NONE)
                     .version();
             assertThat(version).as("the version of %s", path).isGreaterThan(before);
-            requireAgreement(!acknowledged.containsValue(version), "Version " + version + " was acknowledged twice");
+            requireAgreement(
+                    node,
+                    version,
+                    !acknowledged.containsValue(version),
+                    "Version " + version + " was acknowledged twice");
+            requireAgreement(node, due, version > due, "Version " + version + " was acknowledged after " + due);
             acknowledged.put(path, version);
+            newestAnswered = Math.max(newestAnswered, version);
         }
 
         private Plan read(Bench.Node node) {
             long before = seenBy(node);
+            long due = newestAnswered;
             Plan plan = node.ledger
                     .table(TableFixture.NAME)
                     .readingAhead(
@@ -185,9 +199,14 @@ class LostSlotsSimulationTest {
                     .as("the versions of the files of one plan")
                     .doesNotHaveDuplicates();
             acknowledged.forEach((path, version) -> requireAgreement(
+                    node,
+                    version,
                     plan.paths().contains(path) == (version <= plan.version()),
                     "Version " + plan.version() + " is wrong about " + path + " of version " + version));
+            requireAgreement(
+                    node, due, plan.version() >= due, "Version " + plan.version() + " was served after " + due);
             lastServed.put(node, plan);
+            newestAnswered = Math.max(newestAnswered, plan.version());
             return plan;
         }
 
@@ -198,7 +217,8 @@ class LostSlotsSimulationTest {
                     .orElse(0);
         }
 
-        private void requireAgreement(boolean holds, String otherwise) {
+        private void requireAgreement(Bench.Node node, long version, boolean holds, String otherwise) {
+            boolean mayDisagree = version > seenAtLoss.getOrDefault(node, Long.MAX_VALUE);
             assertThat(holds || mayDisagree).as(otherwise).isTrue();
             hasDisagreed |= !holds;
         }
