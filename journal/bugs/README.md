@@ -6,7 +6,7 @@ promises in that list.
 
 ## What the fixes cost together
 
-[Performance](../../docs/performance.md#the-main-job) has the main job before and after, at `38260b00`. A median commit takes 10.1 ms against 4.5, and a median
+The main job ran before and after, at `38260b00`. A median commit takes 10.1 ms against 4.5, and a median
 small plan 19.9 against 14.9, probably because of the [listings behind each slot and before each read](holes-that-are-seen-late.md). The other ranges overlap.
 Before the second of those listings, at `593a19e4`, commits took 11.1 against 6.7 and plans overlapped. Before the first, at `392b746d`, commits took 5.8 against 5.3.
 That job has one coordinator and a directory. No fix was timed alone there, and followers, S3 and the few later fixes were not timed.
