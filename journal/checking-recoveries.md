@@ -54,3 +54,6 @@ repeat it, and says at once that the outcome is unknown. That is true, and broke
 Resending would give a sure answer here, but would commit a version without its files after a restore by hand. So the rule now allows
 exactly this case: `append` or `optimize`, a backdated note, a fault, and a message that names the file and says that the attempt was not sent.
 Its rows must still be there once at most, and no version may list the missing file.
+
+One run flagged an `append` that exited with 6 because the check had removed its table's folder while a coordinator was cut off. The answer was true, and the drop came only after the command had ended, which the rule had not foreseen.
+The rule now accepts that status if the message names a file of that very folder, and the folder was removed. The same history was judged again.

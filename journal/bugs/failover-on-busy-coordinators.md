@@ -73,3 +73,6 @@ made mute in turn. That was before the sixth fix.
 The first run of seed 91077 ended in an error of the check: a worker was gone after its pause, without a message, as in known bug 19. Its record,
 judged afterwards, breaks no promise, and its longest wait is 2.0 s; memory was not recorded. The shell that had started the check ended at about
 the time of that pause, which may be the cause. The seed was run once more, under a shell that stayed.
+
+**With format 3** One run at `2df69e27` on an idle machine (MinIO, partitions, 120 s, 256 MiB) had 7 waits over 3 s, of 3,714: up to 5.4 s while two coordinators were paused, 4.1 s under a pause and 3.3 s under a kill.
+Five runs of 170 s at `aaa2dd29`, on 20 cores, had longest waits of 2.2 to 2.6 s. Both the product and the check's load have changed since: the check now also drops, removes, backs up and recovers a table.

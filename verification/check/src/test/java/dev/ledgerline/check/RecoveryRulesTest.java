@@ -255,6 +255,17 @@ class RecoveryRulesTest {
         assertThat(broken()).isEmpty();
     }
 
+    @Test
+    void anAppendLosesItsFileAndItsOutcomeOnlyIfItsFolderWasRemoved() {
+        describe("old", 3);
+        String said = "The folder store/old lacks the file a.parquet of this write.";
+        events.add(new Run(time, time + 2, Job.APPEND, "4", 6, NONE, NONE, "", said));
+        assertThat(broken()).containsExactly(Promise.SOUND);
+
+        events.add(new Removal(time, time + 1, "old"));
+        assertThat(broken()).isEmpty();
+    }
+
     private void replace(long version, long copied) {
         run(Job.REPLACE, "", 0, version, copied);
         describe("new", version);

@@ -78,22 +78,28 @@ record RunRules(History history, Holders holders, Contents contents, Verdict ver
         boolean tookLong = run.end() - run.start() >= PATIENCE_MICROS;
         if (run.status() == TRY_LATER || run.status() == OUTCOME_UNKNOWN) {
             return faultsIn(run.start(), run.end()).stream().anyMatch(fault -> fault.total() || tookLong)
-                    || (run.job() == Job.APPEND && metAnEnd(run));
+                    || (run.job() == Job.APPEND && metAnEnd(run))
+                    || (run.job() == Job.APPEND
+                            && run.status() == OUTCOME_UNKNOWN
+                            && missedRemovedFolder(run, "lacks the file"));
         } else if (run.job() == Job.RECOVER || run.job() == Job.REPLACE) {
             List<Holder> met = holders.during(run.start(), run.end());
             return run.status() == CONFLICT && met.size() > (run.job() == Job.REPLACE ? 1 : 0);
         }
         return switch (run.status()) {
-            case NO_SUCH_THING -> metAnEnd(run) || missedRemovedFolder(run) || (run.job() == Job.BACKUP && tookLong);
+            case NO_SUCH_THING ->
+                metAnEnd(run)
+                        || missedRemovedFolder(run, "is not on this machine")
+                        || (run.job() == Job.BACKUP && tookLong);
             case FAILED, BAD_INPUT, CONFLICT -> holders.mayMeetRemoval(run.start(), run.end());
             default -> false;
         };
     }
 
-    private boolean missedRemovedFolder(Run run) {
+    private boolean missedRemovedFolder(Run run, String complaint) {
         return holders.during(run.start(), run.end()).stream()
                 .anyMatch(holder -> holders.mayBeRemovedBy(holder, run.end())
-                        && run.said().contains("folder " + holder.location + " is not on this machine"));
+                        && run.said().contains("folder " + holder.location + " " + complaint));
     }
 
     private boolean metAnEnd(Run run) {
