@@ -44,6 +44,28 @@ The merge's further two seconds lie in its tasks, and were not traced.
 
 `4e23d35b` asks the catalog in one request, and `417a78b2` takes the model's last row.
 
+### After those changes
+
+Both builds ran again, and all answers were right.
+
+| | `307fced9` | `38a2786c` |
+| --- | --- | --- |
+| small plans, worst class, p50 | 34, 34, 32 | 42, 41, 42 |
+| …p99 | 125, 102, 94 | 204, 86, 94 |
+| commits, p50 | 252, 252, 247 | 260, 263, 259 |
+| …p99 | 507, 481, 536 | 505, 521, 514 |
+| older versions, slowest of 93 | 145, 150, 155 | 319, 199, 134 |
+| merge, s | 7.2, 7.4, 7.5 | 11.1, 8.0, 7.9 |
+| …its plan and commit, s | 2.4, 3.0, 3.1 | 2.3, 3.2, 3.0 |
+| peak RSS, MiB | 896, 894, 897 | 899, 906, 905 |
+| GETs a second | 252, 253, 261 | 639, 652, 638 |
+| the machine's wait for its host's processors, s | 1, 4, 2 | 9, 2, 7 |
+
+A plan for one identifier took 38 to 39 ms, with a p99 of 68 to 77; the model had said 40 and 70. So three checks cost a median plan 8 ms and a commit 10, and 2.5 times the GETs.
+
+The merge is slower in every pair. Its three slowest tasks queued at a coordinator for 2.3 to 5.7 s against 0.7, and spent 125 to 145 ms in `proof` against 13 to 23. Why was not traced.
+Nor was why the new build wrote less to this store within a run: 1.4 GiB against 1.8 to 2.6. On a directory both wrote 2.6.
+
 ## A directory
 
 The store and the local directory were on ext4. All 16,726 answers of each run were right.
