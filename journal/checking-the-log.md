@@ -26,8 +26,7 @@ So S3 has no more round trips but more requests, and a round is as slow as the s
 
 The first build was much slower on the distant store. With 60M files, three runs each, small plans went from a p50 of 33 to 37 ms to 72 to 75, their p99 from 86 to 152, and commits from a p50 of about 250 to 283.
 The counts above had hidden two causes. The catalog was asked for the size of an absent record, which on S3 is a HEAD and then a GET. And the three checks were repeated as one, and only when overdue. The record is now read, and
-each check is shared and hedged by itself. A timing model of the wait alone gives a p50 and p99 of 26 and 53 ms for release 0.3, 65 and 151 for the first build, and 40 and 70 now. The benchmark has not been run again, and
-some slowdown remains.
+each check is shared and hedged by itself. A timing model of the wait alone gives a p50 and p99 of 26 and 53 ms for release 0.3, 65 and 151 for the first build, and 40 and 70 now. [The benchmark](cost-of-the-checks.md) shows the slowdown that remains.
 
 One client's medians, in ms, with release 0.3 and this design alternating three times, at a load average of 113 on 32 cores. This too was the first build.
 
