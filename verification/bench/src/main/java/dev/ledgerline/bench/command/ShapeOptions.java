@@ -1,5 +1,6 @@
 package dev.ledgerline.bench.command;
 
+import dev.ledgerline.bench.model.Ids;
 import dev.ledgerline.bench.model.Layout;
 import dev.ledgerline.bench.model.Schema;
 import dev.ledgerline.bench.model.TableSpec;
@@ -31,6 +32,12 @@ public final class ShapeOptions {
             description = "The columns' names and types: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     private Schema schema = Schema.SHIPMENTS;
 
+    @Option(
+            names = "--ids",
+            description =
+                    "A narrow range of shipment_id in each file, or 100 scattered ids as its keys: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    private Ids ids = Ids.NARROW;
+
     @Option(names = "--columns", paramLabel = "N", description = "Columns with statistics (default: ${DEFAULT-VALUE}).")
     private int columns = 40;
 
@@ -44,6 +51,7 @@ public final class ShapeOptions {
         long usual = TableSpec.usualRemoved(files);
         long records = removed == null ? usual : removed;
         long dead = deadRows == null ? Math.min(records, usual) : deadRows;
-        return new TableSpec(files, records, dead, layout, columns, seed, Synthesizer.runRows(files), schema, false);
+        return new TableSpec(files, records, dead, layout, columns, seed, Synthesizer.runRows(files), schema, false)
+                .withIds(ids);
     }
 }

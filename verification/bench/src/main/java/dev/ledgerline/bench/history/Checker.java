@@ -2,6 +2,7 @@ package dev.ledgerline.bench.history;
 
 import dev.ledgerline.bench.model.Fingerprint;
 import dev.ledgerline.bench.model.Query;
+import dev.ledgerline.bench.model.Shipments;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * client sees versions go backwards, and each plan holds exactly the right files.
  */
 public final class Checker {
+    private static final int VALUES_PER_FALSE_FILE = 10;
+
     private Checker() {}
 
     /** Describes each broken promise, and then each request that got no answer. Of earlier runs, only the commits' versions are checked. */
@@ -29,6 +32,7 @@ public final class Checker {
                 .filter(Objects::nonNull)
                 .toList());
         problems.addAll(mergePlanProblems(history, oracle));
+        problems.addAll(falseFileProblems(history));
         history.observations().stream()
                 .filter(Observation::isUnanswered)
                 .forEach(seen -> problems.add(describeFailure(seen)));
@@ -74,6 +78,21 @@ public final class Checker {
             }
         }
         return problems;
+    }
+
+    /** The promise is an average over values, so a popular one counts once. */
+    private static List<String> falseFileProblems(History history) {
+        Shipments table = new Shipments(history.header().table());
+        Map<Query, Integer> byValue = new HashMap<>();
+        for (Observation seen : history.observations()) {
+            if (seen.query() != null && seen.answer() != null && seen.query().isByKey(table)) {
+                byValue.merge(seen.query(), seen.answer().falseFiles().size(), Math::max);
+            }
+        }
+        long falseFiles = byValue.values().stream().mapToLong(count -> count).sum();
+        return falseFiles * VALUES_PER_FALSE_FILE <= byValue.size()
+                ? List.of()
+                : List.of("The plans for " + byValue.size() + " keys had " + falseFiles + " false files.");
     }
 
     private static List<String> versionProblems(History history) {
@@ -128,7 +147,11 @@ public final class Checker {
             return null;
         }
         Fingerprint expected = oracle.answer(query, seen.version());
-        return expected.equals(seen.answer())
+        List<Long> allowed = seen.answer().falseFiles().stream()
+                .distinct()
+                .filter(file -> oracle.hasFile(file, seen.version()))
+                .toList();
+        return expected.withFalseFiles(allowed).equals(seen.answer())
                 ? null
                 : describe(seen) + " at version " + seen.version() + " gave " + seen.answer() + " for " + expected
                         + ".";

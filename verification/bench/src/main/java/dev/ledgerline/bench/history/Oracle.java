@@ -80,16 +80,28 @@ public final class Oracle {
     public Fingerprint answer(Query query, long version) {
         Fingerprint.Builder files = new Fingerprint.Builder();
         FileEntry entry = new FileEntry(table);
-        List<Query> merged = merges.stream()
-                .filter(merge -> merge.version() <= version)
-                .map(Merge::query)
-                .toList();
+        List<Query> merged = mergedBy(version);
         query.forEachMatch(table, workload.firstAdded(versionOfCommit.length), position -> {
             if (isLive(position, version)) {
                 files.add(table, rewrittenBy(merged, position, entry.moveTo(position)));
             }
         });
         return files.build();
+    }
+
+    /** Whether the file with this number, and no other revision of it, is in the table at this version. */
+    boolean hasFile(long number, long version) {
+        long position = FileNumbers.position(number);
+        return position < workload.firstAdded(versionOfCommit.length)
+                && isLive(position, version)
+                && number == rewrittenBy(mergedBy(version), position, new FileEntry(table).moveTo(position));
+    }
+
+    private List<Query> mergedBy(long version) {
+        return merges.stream()
+                .filter(merge -> merge.version() <= version)
+                .map(Merge::query)
+                .toList();
     }
 
     private boolean isLive(long position, long version) {

@@ -25,7 +25,13 @@ final class Scorecard {
         this.measured = measured;
         this.profile = load.profile();
         if (Double.isFinite(load.commitRate() + load.smallPlanRate()) && !load.hasOverload()) {
-            addWorstP99("Small plans, worst class, p99 ms", RequestClass::isSmallPlan, targets.smallPlanMillis());
+            boolean hasKeys = history.header().table().keyColumn() != null;
+            Predicate<RequestClass> byKey = type -> hasKeys && type == RequestClass.NEEDLE;
+            addWorstP99(
+                    "Small plans, worst class, p99 ms",
+                    byKey.negate().and(RequestClass::isSmallPlan),
+                    targets.smallPlanMillis());
+            addWorstP99("Plans for one key, p99 ms", byKey, targets.keyPlanMillis());
             addWorstP99("Commits, p99 ms", RequestClass.COMMIT::equals, targets.commitMillis());
             addWorstP99("Older versions, p99 ms", RequestClass.OLDER_VERSION::equals, targets.olderVersionMillis());
         }

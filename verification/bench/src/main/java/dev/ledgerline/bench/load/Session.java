@@ -19,6 +19,7 @@ import dev.ledgerline.bench.model.Shipments;
 import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.LedgerlineClient;
+import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.PlanFormat;
 import dev.ledgerline.client.TableClient;
 import java.io.IOException;
@@ -192,13 +193,18 @@ public final class Session implements AutoCloseable {
     /** Plans at the newest version. */
     public Observation plan(RequestClass type, Query query, PlanFormat format, long dueMicros) {
         PlanRequest request = PlanRequest.where(sql(query));
-        return record(type, 0, query, dueMicros, newestVersion(), () -> read(request, format));
+        return record(type, 0, query, dueMicros, newestVersion(), () -> read(query, request, format));
     }
 
     Observation planAt(long version, Query query, long dueMicros) {
         PlanRequest request = PlanRequest.where(sql(query)).at(At.version(version));
         return record(
-                RequestClass.OLDER_VERSION, 0, query, dueMicros, version, () -> read(request, PlanFormat.JSON_LINES));
+                RequestClass.OLDER_VERSION,
+                0,
+                query,
+                dueMicros,
+                version,
+                () -> read(query, request, PlanFormat.JSON_LINES));
     }
 
     /** The actions of the workload's commit with this number. */
@@ -308,7 +314,12 @@ public final class Session implements AutoCloseable {
         client.close();
     }
 
-    private Answer read(PlanRequest request, PlanFormat format) throws IOException {
+    private Answer read(Query query, PlanRequest request, PlanFormat format) throws IOException {
+        if (query.isByKey(model)) {
+            try (Plan plan = table.plan(request)) {
+                return KeyPlanReader.read(plan, model, query.low());
+            }
+        }
         try (InputStream plan = table.planBytes(request, format)) {
             return format == PlanFormat.ARROW ? ArrowPlanReader.read(plan) : JsonPlanReader.read(plan);
         }

@@ -8,7 +8,7 @@ public final class ActionText {
     private static final byte[] SIZE = Spelling.ascii("\",\"size\":");
     private static final byte[] MODIFICATION_TIME = Spelling.ascii(",\"modificationTime\":");
     private static final byte[] PARTITION_VALUES = Spelling.ascii(",\"partitionValues\":{");
-    private static final byte[] STATS = Spelling.ascii("},\"stats\":");
+    private static final byte[] STATS = Spelling.ascii(",\"stats\":");
     private static final byte[] REMOVE = Spelling.ascii("{\"remove\":{\"path\":\"");
     private static final byte[] END = Spelling.ascii("}}\n");
 
@@ -70,7 +70,22 @@ public final class ActionText {
         for (Column column : table.partitionColumns()) {
             plain.appendMember(column, entry.partitionValue(column), partitionValues);
         }
-        lines.append(PARTITION_VALUES).append(partitionValues).append(STATS);
+        lines.append(PARTITION_VALUES).append(partitionValues).append('}');
+        Column keyColumn = table.keyColumn();
+        if (keyColumn != null) {
+            appendKeys(keyColumn);
+        }
+        lines.append(STATS);
+    }
+
+    private void appendKeys(Column column) {
+        byte[] quote = Spelling.ascii(column.shape().isQuoted() ? "\"" : "");
+        lines.append(Spelling.ascii(",\"keys\":{\"" + column.name() + "\":"));
+        for (int index = 0; index < entry.idCount(); index++) {
+            lines.append(index == 0 ? '[' : ',');
+            lines.append(quote).value(column.shape(), entry.id(index)).append(quote);
+        }
+        lines.append(']').append('}');
     }
 
     private byte[] path(long number) {

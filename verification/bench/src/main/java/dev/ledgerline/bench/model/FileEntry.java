@@ -13,6 +13,10 @@ public final class FileEntry {
     private long hash;
     private long firstEventMillis;
 
+    private final long[] ids;
+    /** Negative until they are asked for. */
+    private int idCount;
+
     private boolean hasNullCount;
     private boolean hasBounds;
     private long minimum;
@@ -21,11 +25,13 @@ public final class FileEntry {
 
     public FileEntry(Shipments table) {
         this.table = table;
+        this.ids = new long[table.keyColumn() == null ? 0 : Journeys.IDS_PER_FILE];
     }
 
     public FileEntry moveTo(long fileNumber) {
         number = fileNumber;
         position = FileNumbers.position(fileNumber);
+        idCount = -1;
         hash = table.entryHash(fileNumber);
         firstEventMillis = table.arrivals().firstEventMillis(position);
         return this;
@@ -58,6 +64,19 @@ public final class FileEntry {
         table.partitionColumns()
                 .forEach(column -> values.put(column.name(), column.shape().text(partitionValue(column))));
         return values;
+    }
+
+    /** How many scattered ids the file holds. */
+    public int idCount() {
+        if (idCount < 0) {
+            idCount = table.journeys().idsIn(position, ids);
+        }
+        return idCount;
+    }
+
+    /** One of the first {@link #idCount}, in no order. */
+    public long id(int index) {
+        return ids[index];
     }
 
     /** Works out a column's statistics, which the methods below then return. */
@@ -95,6 +114,10 @@ public final class FileEntry {
         hasBounds = spread == Shape.EVENT_DATE || !table.missing(column).marks(position);
         hasNullCount = hasBounds;
         nullCount = 0;
+        if (table.isScattered(column)) {
+            selectScattered();
+            return;
+        }
         switch (spread) {
             case EVENT_DATE -> setBounds(day(), day());
             case EVENT_TIME ->
@@ -105,6 +128,13 @@ public final class FileEntry {
                 long lowest = values.minimum(position);
                 setBounds(lowest, lowest + values.width(position));
             }
+        }
+    }
+
+    private void selectScattered() {
+        setBounds(Long.MAX_VALUE, Long.MIN_VALUE);
+        for (int index = 0; index < idCount(); index++) {
+            setBounds(Math.min(minimum, ids[index]), Math.max(maximum, ids[index]));
         }
     }
 

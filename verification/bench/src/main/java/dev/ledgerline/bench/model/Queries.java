@@ -36,11 +36,15 @@ public final class Queries {
 
     /** One {@code shipment_id} in all history. */
     public Query needle(RandomGenerator random) {
-        long id = valueOf(popularKey(random, 1));
+        long key = popularKey(random, 1);
+        Journeys journeys = table.journeys();
+        long id = table.isScattered(Columns.SHIPMENT_ID)
+                ? journeys.id(Hashes.below(key, journeys.shipments()))
+                : valueOf(key);
         return Query.range(Columns.SHIPMENT_ID, id, id);
     }
 
-    /** A prefix or a range of {@code tracking_no}, or a range of {@code shipment_id}. */
+    /** A prefix or a range of {@code tracking_no}, or a range of {@code shipment_id} where that is narrow. */
     public Query rangeOrPrefix(RandomGenerator random) {
         long key = popularKey(random, 2);
         if (key % 2 == 0 && table.has(Columns.TRACKING_NO)) {
@@ -132,7 +136,8 @@ public final class Queries {
 
     /** A range whose width is spread evenly on a logarithmic scale. */
     private Query narrowRange(long key, long mostSlots) {
-        Column column = key % 4 == 1 && table.has(Columns.TRACKING_NO) ? Columns.TRACKING_NO : Columns.SHIPMENT_ID;
+        boolean tracking = table.isScattered(Columns.SHIPMENT_ID) || (key % 4 == 1 && table.has(Columns.TRACKING_NO));
+        Column column = tracking ? Columns.TRACKING_NO : Columns.SHIPMENT_ID;
         double slots = Math.pow((double) mostSlots, Hashes.fraction(Hashes.of(key, 0)));
         long low = valueOf(key);
         return Query.range(column, low, low + (long) (slots * NarrowValues.SLOT_WIDTH));

@@ -44,7 +44,12 @@ public record Query(int columnIndex, long low, long high, long firstDay, long la
         return String.join(" AND ", terms);
     }
 
-    /** Whether a plan must hold the file at {@code entry}, if it is live. */
+    /** Whether this asks for one scattered id, so that a plan holds fewer files than their bounds allow. */
+    public boolean isByKey(Shipments table) {
+        return low == high && table.isScattered(column());
+    }
+
+    /** Whether the bounds of the file at {@code entry} allow a match. */
     public boolean mayMatch(FileEntry entry) {
         if (entry.day() < firstDay || entry.day() > lastDay) {
             return false;
@@ -53,7 +58,7 @@ public record Query(int columnIndex, long low, long high, long firstDay, long la
         return !entry.hasBounds() || (entry.maximum() >= low && entry.minimum() <= high);
     }
 
-    /** Visits, once each, the positions below {@code limit} that {@link #mayMatch}, in time close to their number. */
+    /** Visits, once each, the positions below {@code limit} that a plan must hold if they are live, in time close to their number. */
     public void forEachMatch(Shipments table, long limit, LongConsumer visitor) {
         FileEntry entry = new FileEntry(table);
         LongConsumer ifMatching = position -> {
@@ -63,6 +68,10 @@ public record Query(int columnIndex, long low, long high, long firstDay, long la
         };
         if (column().shape() == Shape.EVENT_DATE) {
             table.arrivals().forEachNear(startMillis(), endMillis(), limit, ifMatching);
+            return;
+        }
+        if (isByKey(table)) {
+            table.journeys().holding(low).filter(position -> position < limit).forEach(ifMatching);
             return;
         }
         Sprinkle missing = table.missing(column());

@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The synthetic table of one {@link TableSpec}. Immutable, and safe to share between threads. */
 public final class Shipments {
@@ -21,6 +22,8 @@ public final class Shipments {
     private final FileNames names;
     private final NarrowValues shipmentIds;
     private final NarrowValues trackingNumbers;
+    private final @Nullable Column keyColumn;
+    private final Journeys journeys;
     private final Sprinkle outliers;
     private final Map<Shape, Sprinkle> missing = new EnumMap<>(Shape.class);
     private final long entryKey;
@@ -33,6 +36,8 @@ public final class Shipments {
         this.names = new FileNames(spec.layout(), arrivals, Hashes.of(spec.seed(), 2));
         this.shipmentIds = new NarrowValues(spec.rows(), Hashes.of(spec.seed(), 3));
         this.trackingNumbers = new NarrowValues(spec.rows(), Hashes.of(spec.seed(), 4));
+        this.keyColumn = spec.keyColumn();
+        this.journeys = new Journeys(spec.rows(), spec.ids(), Hashes.of(spec.seed(), 7));
         this.outliers = new Sprinkle(1_000, Hashes.of(spec.seed(), 5));
         this.entryKey = Hashes.of(spec.seed(), 6);
         for (Column column : Columns.QUERIED) {
@@ -55,6 +60,20 @@ public final class Shipments {
     /** Whether the table has this one of {@link Columns#QUERIED}, or its counterpart. */
     public boolean has(Column column) {
         return column.index() < spec.columns();
+    }
+
+    /** See {@link TableSpec#keyColumn}. */
+    public @Nullable Column keyColumn() {
+        return keyColumn;
+    }
+
+    /** Whether this column's values follow {@link #journeys}. */
+    boolean isScattered(Column column) {
+        return keyColumn != null && column.shape().spread() == Shape.NARROW_ID;
+    }
+
+    public Journeys journeys() {
+        return journeys;
     }
 
     public Arrivals arrivals() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that decides a synthetic table. It is kept in the metadata of the table's first column, so that a load
@@ -30,7 +31,8 @@ public record TableSpec(
         int runRows,
         Schema schema,
         boolean grown,
-        long fileMillis) {
+        long fileMillis,
+        Ids ids) {
     public static final int MIN_COLUMNS = 3;
     public static final long MAX_FILES = 2_000_000_000L;
 
@@ -43,8 +45,9 @@ public record TableSpec(
     private static final String METADATA_KEY = "ledgerline.synth";
 
     public TableSpec {
-        // Tables from before there was a choice name no schema, and no time that a file covers.
+        // Tables from before there was a choice name no schema, no ids, and no time that a file covers.
         schema = Objects.requireNonNullElse(schema, Schema.SHIPMENTS);
+        ids = Objects.requireNonNullElse(ids, Ids.NARROW);
         fileMillis = fileMillis == 0 ? USUAL_FILE_MILLIS : fileMillis;
         require(files >= 1 && files <= MAX_FILES, "--files must be from 1 to " + MAX_FILES + ".");
         require(removed >= 0 && removed <= MAX_FILES, "--removed must be from 0 to " + MAX_FILES + ".");
@@ -52,6 +55,9 @@ public record TableSpec(
         require(
                 columns >= MIN_COLUMNS && columns <= TableDefinition.MAX_LEAVES,
                 "--columns must be from " + MIN_COLUMNS + " to " + TableDefinition.MAX_LEAVES + ".");
+        require(
+                ids == Ids.NARROW || columns > MIN_COLUMNS,
+                "Scattered --ids need tracking_no for the ranges, so --columns must be 4 or more.");
     }
 
     /** Where files arrive faster than in the main job, each covers less time, so that as many hold any one moment. */
@@ -75,7 +81,8 @@ public record TableSpec(
                 runRows,
                 schema,
                 grown,
-                USUAL_FILE_MILLIS * MAIN_JOB_FILES / Math.max(files, MAIN_JOB_FILES));
+                USUAL_FILE_MILLIS * MAIN_JOB_FILES / Math.max(files, MAIN_JOB_FILES),
+                Ids.NARROW);
     }
 
     public TableSpec(long files, long removed, long deadRows, Layout layout, int columns, long seed, int runRows) {
@@ -88,7 +95,21 @@ public record TableSpec(
                 filesPerCommit >= 1 && filesPerCommit <= MOST_FILES_PER_COMMIT,
                 "--files-per-commit must be from 1 to " + MOST_FILES_PER_COMMIT + ".");
         require(deadRows == removed, "Commits can remove only files that they added. Set --dead-rows to --removed.");
-        return new TableSpec(files, removed, deadRows, layout, columns, seed, filesPerCommit, schema, true);
+        return new TableSpec(
+                files, removed, deadRows, layout, columns, seed, filesPerCommit, schema, true, fileMillis, ids);
+    }
+
+    public TableSpec withIds(Ids spread) {
+        return new TableSpec(
+                files, removed, deadRows, layout, columns, seed, runRows, schema, grown, fileMillis, spread);
+    }
+
+    /** The column whose values each file lists, or null if ids are narrow. */
+    public @Nullable Column keyColumn() {
+        return allColumns().stream()
+                .filter(column -> ids != Ids.NARROW && column.shape().spread() == Shape.NARROW_ID)
+                .findFirst()
+                .orElse(null);
     }
 
     /** How many times the main job's files the table has, or 1 if it has fewer. */

@@ -108,6 +108,9 @@ public final class Workspace implements AutoCloseable {
                         "--schema=" + spec.schema(),
                         "--columns=" + spec.columns(),
                         "--seed=" + spec.seed()));
+        if (spec.keyColumn() != null) {
+            synth.command().add("--ids=" + spec.ids());
+        }
         connection.accept(synth);
         Path log = folder.resolve("log");
         if (Launcher.awaitExit(start(synth, log), Duration.ofDays(1)) != 0) {

@@ -2,8 +2,10 @@ package dev.ledgerline.bench.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.bench.model.Columns;
 import dev.ledgerline.bench.model.FileEntry;
 import dev.ledgerline.bench.model.Fingerprint;
+import dev.ledgerline.bench.model.Ids;
 import dev.ledgerline.bench.model.Layout;
 import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.bench.model.Shipments;
@@ -57,6 +59,20 @@ class CheckerTest {
 
         assertThat(problems(commit(7, base + 1), plan(base, base + 1, lacking), plan(base, base + 1, swapped)))
                 .hasSize(2);
+    }
+
+    @Test
+    void aPlanByKeyMayHaveOneLiveFalseFileForEveryTenKeys() {
+        long live = table.livePosition(30_000);
+        long dead = LongStream.range(30_000, 30_010)
+                .filter(table::isDeadRow)
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(problemsOfTenKeys(List.of(live))).isEmpty();
+        assertThat(problemsOfTenKeys(List.of(dead))).singleElement().asString().contains("gave");
+        assertThat(problemsOfTenKeys(List.of(live, table.livePosition(30_001))))
+                .containsExactly("The plans for 10 keys had 2 false files.");
     }
 
     @Test
@@ -161,6 +177,21 @@ class CheckerTest {
 
     private static boolean passes(History history) {
         return new Report(history).printVerdict(new PrintWriter(new StringWriter()), Duration.ZERO);
+    }
+
+    private List<String> problemsOfTenKeys(List<Long> falseFilesOfTheFirst) {
+        TableSpec spec = SPEC.withIds(Ids.ASCENDING);
+        List<Observation> plans = LongStream.range(0, 10)
+                .mapToObj(rank -> {
+                    long id = new Shipments(spec).journeys().id(rank);
+                    Query query = Query.range(Columns.SHIPMENT_ID, id, id);
+                    Fingerprint answer = Oracle.afterAppends(spec, 1, 0)
+                            .answer(query, base)
+                            .withFalseFiles(rank == 0 ? falseFilesOfTheFirst : List.of());
+                    return new Observation(RequestClass.NEEDLE, 0, query, 0, 0, 0, base, base, answer, 0, null);
+                })
+                .toList();
+        return Checker.problems(new History(new History.Header(spec, LOAD, base), plans));
     }
 
     private Observation task(long files) {
