@@ -23,11 +23,20 @@ class Client:
         routes.describe()
         return Table(name, routes)
 
-    def create_table(self, name: str, schema: pa.Schema, partition_by: Sequence[str] = ()) -> Table:
+    def create_table(
+        self,
+        name: str,
+        schema: pa.Schema,
+        partition_by: Sequence[str] = (),
+        *,
+        index_columns: Sequence[str] = (),
+        key_columns: Sequence[str] = (),
+    ) -> Table:
         """Raises ConflictError if the table exists."""
         routes = TableRoutes(self._transport, name)
-        names = [partition_by] if isinstance(partition_by, str) else list(partition_by)
-        definition = json.dumps({"schema": schema_json(schema), "partitionBy": names})
+        given = {"partitionBy": partition_by, "indexColumns": index_columns, "keyColumns": key_columns}
+        lists = {key: [names] if isinstance(names, str) else list(names) for key, names in given.items()}
+        definition = json.dumps({"schema": schema_json(schema), **lists})
         routes.send(Request("PUT", "", definition.encode(), is_write=True))
         return Table(name, routes)
 

@@ -15,25 +15,63 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retention null leaves it as it is
  * @param properties those to set, and with a null value those to remove
+ * @param indexColumns replaces the table's list; null leaves it as it is
+ * @param keyColumns likewise
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TableChange(
         List<Field> addColumns,
         @Nullable Duration retention,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, @Nullable String> properties) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, @Nullable String> properties,
+        @Nullable List<String> indexColumns,
+        @Nullable List<String> keyColumns) {
     public TableChange(
             @Nullable List<Field> addColumns,
             @Nullable Duration retention,
-            @Nullable Map<String, @Nullable String> properties) {
+            @Nullable Map<String, @Nullable String> properties,
+            @Nullable List<String> indexColumns,
+            @Nullable List<String> keyColumns) {
         if (addColumns != null && addColumns.stream().anyMatch(Objects::isNull)) {
             throw LedgerlineException.badRequest("Every column needs a name and a type.");
         }
         this.addColumns = addColumns == null ? List.of() : List.copyOf(addColumns);
         this.retention = retention;
         this.properties = properties == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(properties));
+        this.indexColumns = names("indexColumns", indexColumns);
+        this.keyColumns = names("keyColumns", keyColumns);
+    }
+
+    public TableChange(
+            @Nullable List<Field> addColumns,
+            @Nullable Duration retention,
+            @Nullable Map<String, @Nullable String> properties) {
+        this(addColumns, retention, properties, null, null);
     }
 
     public TableChange(@Nullable List<Field> addColumns, @Nullable Duration retention) {
         this(addColumns, retention, null);
+    }
+
+    public static TableChange ofIndexColumns(List<String> names) {
+        return new TableChange(null, null, null, names, null);
+    }
+
+    public static TableChange ofKeyColumns(List<String> names) {
+        return new TableChange(null, null, null, null, names);
+    }
+
+    public boolean changesNothing() {
+        return addColumns.isEmpty()
+                && retention == null
+                && properties.isEmpty()
+                && indexColumns == null
+                && keyColumns == null;
+    }
+
+    private static @Nullable List<String> names(String setting, @Nullable List<String> given) {
+        if (given != null && given.stream().anyMatch(Objects::isNull)) {
+            throw LedgerlineException.badRequest(setting + " must be a list of column names, and holds a null.");
+        }
+        return given == null ? null : List.copyOf(given);
     }
 }

@@ -42,6 +42,8 @@ public record TableInfo(
         @Nullable String root,
         Map<String, String> properties,
         @Nullable FieldIds fieldIds,
+        List<String> indexColumns,
+        List<String> keyColumns,
         String id,
         String location,
         String logLocation,
@@ -55,6 +57,8 @@ public record TableInfo(
 
     public TableInfo {
         properties = Objects.requireNonNullElse(properties, Map.of());
+        indexColumns = Objects.requireNonNullElse(indexColumns, List.of());
+        keyColumns = Objects.requireNonNullElse(keyColumns, List.of());
     }
 
     public TableInfo(
@@ -85,6 +89,8 @@ public record TableInfo(
                 definition.root(),
                 definition.properties(),
                 definition.fieldIds(),
+                definition.indexColumns(),
+                definition.keyColumns(),
                 id,
                 location,
                 logLocation,
@@ -101,6 +107,15 @@ public record TableInfo(
 
     public TableDefinition definition() {
         return new TableDefinition(
-                schema, partitionBy, checkpointInterval, retention, keyRetention, root, properties, fieldIds);
+                schema,
+                partitionBy,
+                checkpointInterval,
+                retention,
+                keyRetention,
+                root,
+                properties,
+                fieldIds,
+                indexColumns,
+                keyColumns);
     }
 }

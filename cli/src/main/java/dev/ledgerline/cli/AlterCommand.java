@@ -38,6 +38,9 @@ final class AlterCommand extends TableCommand {
     private List<String> unset = new ArrayList<>();
 
     @Mixin
+    private IndexOptions indexes = new IndexOptions();
+
+    @Mixin
     private KeyOption key = new KeyOption();
 
     @Mixin
@@ -48,13 +51,14 @@ final class AlterCommand extends TableCommand {
         Map<String, @Nullable String> changes = new LinkedHashMap<>();
         unset.forEach(name -> changes.put(name, null));
         changes.putAll(properties);
-        if (columns.isEmpty() && retention == null && changes.isEmpty()) {
-            throw LedgerlineException.badRequest("Say what to change, with --add-column, --retention or --property.");
-        }
+
         List<Field> added =
                 columns.stream().flatMap(text -> Columns.parse(text).stream()).toList();
-        output.printVersion(
-                "Altered " + table.name() + " in",
-                table.alter(new TableChange(added, retention, changes), key.value()));
+        TableChange change = new TableChange(added, retention, changes, indexes.indexColumns(), indexes.keyColumns());
+        if (change.changesNothing()) {
+            throw LedgerlineException.badRequest(
+                    "Say what to change, with --add-column, --retention, --property, --index-columns or --key-columns.");
+        }
+        output.printVersion("Altered " + table.name() + " in", table.alter(change, key.value()));
     }
 }

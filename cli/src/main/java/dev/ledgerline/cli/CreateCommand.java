@@ -59,6 +59,9 @@ final class CreateCommand implements Callable<Integer> {
     private CoordinatorOptions coordinators = new CoordinatorOptions();
 
     @Mixin
+    private IndexOptions indexes = new IndexOptions();
+
+    @Mixin
     private OutputOption output = new OutputOption();
 
     @Override
@@ -81,7 +84,9 @@ final class CreateCommand implements Callable<Integer> {
                 base.keyRetention(),
                 base.root(),
                 base.withProperties(properties).properties(),
-                base.fieldIds());
+                base.fieldIds(),
+                Objects.requireNonNullElse(indexes.indexColumns(), base.indexColumns()),
+                Objects.requireNonNullElse(indexes.keyColumns(), base.keyColumns()));
     }
 
     private TableDefinition base() throws IOException {

@@ -36,6 +36,12 @@ final class DescribeCommand extends TableCommand {
                 .row("Retention", Periods.text(info.retention()))
                 .row("Location", info.location())
                 .row("Sequencer", info.sequencer());
+        if (!info.indexColumns().isEmpty()) {
+            summary.row("Index columns", String.join(", ", info.indexColumns()));
+        }
+        if (!info.keyColumns().isEmpty()) {
+            summary.row("Key columns", String.join(", ", info.keyColumns()));
+        }
         info.properties().forEach((name, value) -> summary.row("Property", name + "=" + value));
         return info.root() == null ? summary : summary.row("Imported from", info.root());
     }

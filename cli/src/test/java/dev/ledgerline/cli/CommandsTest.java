@@ -135,6 +135,23 @@ class CommandsTest {
     }
 
     @Test
+    void indexAndKeyColumnsAreSetByCreateAndReplacedByAlter() throws IOException {
+        String other = table + "_indexed";
+        product.output(
+                "create", other, "--schema", "id long, kg double", "--index-columns", "kg,id", "--key-columns", "id");
+        product.output("alter", other, "--add-column", "code string", "--key-columns", "id,code");
+        product.output("alter", other, "--index-columns", "");
+
+        assertThat(product.output("describe", other, "--version", "1"))
+                .containsPattern("Index columns +kg, id")
+                .containsPattern("Key columns +id, code");
+        assertThat(product.run("alter", other, "--key-columns", "kg").status()).isNotZero();
+        assertThat(product.output("describe", other, "--json"))
+                .contains("\"version\":2,", "\"indexColumns\":[],\"keyColumns\":[\"id\",\"code\"]");
+        product.output("drop", other);
+    }
+
+    @Test
     void aRestoreOrAlterationIsKnownAgainByItsKey() throws IOException {
         String[] restore = {"restore", table, "--version", "1", "--idempotency-key", "undo", "--json"};
         String[] alter = {"alter", table, "--retention", "1s", "--idempotency-key", "shorten", "--json"};

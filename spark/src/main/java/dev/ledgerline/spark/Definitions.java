@@ -7,6 +7,7 @@ import dev.ledgerline.api.Periods;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -21,6 +22,9 @@ import org.apache.spark.sql.types.StructType;
 final class Definitions {
     private static final String RETENTION = "retention";
     private static final String CHECKPOINT_INTERVAL = "checkpointInterval";
+    private static final String INDEX_COLUMNS = "indexColumns";
+    private static final String KEY_COLUMNS = "keyColumns";
+    private static final Set<String> COLUMN_LISTS = Set.of(INDEX_COLUMNS, KEY_COLUMNS);
 
     /** Shown with the properties, for a job to state as its {@code readVersion}. */
     static final String CURRENT_VERSION = "currentVersion";
@@ -42,14 +46,23 @@ final class Definitions {
         table.properties().forEach((key, value) -> {
             if (key.equals(RETENTION) || key.equals(CHECKPOINT_INTERVAL)) {
                 definition.put(key, value);
+            } else if (COLUMN_LISTS.contains(key)) {
+                definition.putPOJO(key, columnsIn(value));
             } else if (key.equals(TableProperties.ISOLATION)) {
                 definition.withObjectProperty("properties").put(key, value);
             } else if (!IGNORED.contains(key)) {
                 throw LedgerlineException.badRequest("A Ledgerline table has no property '" + key + "'. It has "
-                        + RETENTION + ", " + TableProperties.ISOLATION + " and " + CHECKPOINT_INTERVAL + ".");
+                        + RETENTION + ", " + TableProperties.ISOLATION + ", " + INDEX_COLUMNS + ", " + KEY_COLUMNS
+                        + " and " + CHECKPOINT_INTERVAL + ".");
             }
         });
         return Json.readRequest(Json.toBytes(definition), TableDefinition.class);
+    }
+
+    private static List<String> columnsIn(String list) {
+        return list.isBlank()
+                ? List.of()
+                : Stream.of(list.split(",", -1)).map(String::strip).toList();
     }
 
     private static String partitionColumn(Transform transform) {
@@ -65,6 +78,12 @@ final class Definitions {
         all.put(RETENTION, Periods.text(table.retention()));
         all.put(CHECKPOINT_INTERVAL, String.valueOf(table.checkpointInterval()));
         all.put(TableProperties.ISOLATION, table.properties().getOrDefault(TableProperties.ISOLATION, "default"));
+        if (!table.indexColumns().isEmpty()) {
+            all.put(INDEX_COLUMNS, String.join(",", table.indexColumns()));
+        }
+        if (!table.keyColumns().isEmpty()) {
+            all.put(KEY_COLUMNS, String.join(",", table.keyColumns()));
+        }
         return all;
     }
 
@@ -114,6 +133,10 @@ final class Definitions {
             } else if (change instanceof TableChange.SetProperty set
                     && set.property().equals(RETENTION)) {
                 request.put(RETENTION, set.value());
+            } else if (change instanceof TableChange.SetProperty set && COLUMN_LISTS.contains(set.property())) {
+                request.putPOJO(set.property(), columnsIn(set.value()));
+            } else if (change instanceof TableChange.RemoveProperty unset && COLUMN_LISTS.contains(unset.property())) {
+                request.putArray(unset.property());
             } else if (change instanceof TableChange.SetProperty set
                     && set.property().equals(TableProperties.ISOLATION)) {
                 request.withObjectProperty("properties").put(set.property(), set.value());
@@ -135,7 +158,8 @@ final class Definitions {
                 change instanceof TableChange.ColumnChange one ? " of " + String.join(".", one.fieldNames()) : "";
         String remedy = change instanceof TableChange.UpdateColumnType ? " Cast new values to the column's type." : "";
         return LedgerlineException.badRequest(
-                "Ledgerline can add a whole column at the end, or set the retention or the isolation. It cannot do this "
+                "Ledgerline can add a whole column at the end, or set the retention, the isolation,"
+                        + " indexColumns or keyColumns. It cannot do this "
                         + change.getClass().getSimpleName() + column + "." + remedy);
     }
 }

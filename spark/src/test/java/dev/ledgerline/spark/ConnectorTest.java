@@ -252,6 +252,20 @@ class ConnectorTest extends OnSpark {
     }
 
     @Test
+    void indexAndKeyColumnsAreTableProperties() {
+        sql(
+                "CREATE TABLE ledger.indexed (id BIGINT, kg DOUBLE) TBLPROPERTIES (indexColumns = 'kg, id')",
+                "ALTER TABLE ledger.indexed SET TBLPROPERTIES (keyColumns = 'id')");
+        assertThat(client.table("indexed").describe().indexColumns()).containsExactly("kg", "id");
+
+        sql("ALTER TABLE ledger.indexed UNSET TBLPROPERTIES (indexColumns)");
+
+        assertThat(rows("SHOW TBLPROPERTIES ledger.indexed").toString())
+                .contains("keyColumns")
+                .doesNotContain("indexColumns");
+    }
+
+    @Test
     void aTableOnS3NeedsNoOtherJar() {
         sql(
                 "CREATE TABLE bucket.t (id BIGINT, place STRING) PARTITIONED BY (place) TBLPROPERTIES (retention = 'P30D')",

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param root the read-only folder that holds imported files
  * @param properties see {@link TableProperties}
  * @param fieldIds null while they are those that a new table of this schema gets. See {@link #nodes}
+ * @param indexColumns those whose bounds are indexed whether or not plans use them. A struct's field has dots
+ * @param keyColumns those whose values are indexed
  */
 public record TableDefinition(
         List<Field> schema,
@@ -29,7 +31,9 @@ public record TableDefinition(
         Duration keyRetention,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String root,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> properties,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldIds fieldIds) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldIds fieldIds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> indexColumns,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> keyColumns) {
     public static final int DEFAULT_CHECKPOINT_INTERVAL = 100;
     public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
     public static final Duration DEFAULT_KEY_RETENTION = Duration.ofHours(24);
@@ -40,6 +44,8 @@ public record TableDefinition(
     public static final int MAX_NESTING = 16;
 
     public static final int MAX_PARTITION_COLUMNS = 32;
+    public static final int MAX_INDEX_COLUMNS = 32;
+    public static final int MAX_KEY_COLUMNS = 8;
     public static final int MAX_NAME_LENGTH = 255;
 
     public TableDefinition {
@@ -53,6 +59,9 @@ public record TableDefinition(
         } else if (fieldIds != null) {
             fieldIds.requireFit(schema);
         }
+        List<Leaf> leaves = indexColumns.isEmpty() && keyColumns.isEmpty() ? List.of() : leavesOf(schema, fieldIds);
+        indexColumns = namesOf(IndexedColumns.byBounds(indexColumns, leaves));
+        keyColumns = namesOf(IndexedColumns.byValues(keyColumns, leaves, partitionBy));
     }
 
     /** A new table's definition, without properties. */
@@ -63,12 +72,22 @@ public record TableDefinition(
             Duration retention,
             Duration keyRetention,
             @Nullable String root) {
-        this(schema, partitionBy, checkpointInterval, retention, keyRetention, root, Map.of(), null);
+        this(
+                schema,
+                partitionBy,
+                checkpointInterval,
+                retention,
+                keyRetention,
+                root,
+                Map.of(),
+                null,
+                List.of(),
+                List.of());
     }
 
     /** A definition with default settings. */
     public static TableDefinition of(List<Field> schema, List<String> partitionBy) {
-        return fromJson(schema, partitionBy, null, null, null, null, null, null);
+        return fromJson(schema, partitionBy, null, null, null, null, null, null, null, null);
     }
 
     @JsonCreator
@@ -80,7 +99,9 @@ public record TableDefinition(
             @JsonProperty("keyRetention") @Nullable Duration keyRetention,
             @JsonProperty("root") @Nullable String root,
             @JsonProperty("properties") @Nullable Map<String, String> properties,
-            @JsonProperty("fieldIds") @Nullable FieldIds fieldIds) {
+            @JsonProperty("fieldIds") @Nullable FieldIds fieldIds,
+            @JsonProperty("indexColumns") @Nullable List<String> indexColumns,
+            @JsonProperty("keyColumns") @Nullable List<String> keyColumns) {
         if (schema == null) {
             throw LedgerlineException.badRequest(
                     "A table needs a \"schema\": a list such as [{\"name\":\"id\",\"type\":\"long\"}].");
@@ -93,7 +114,9 @@ public record TableDefinition(
                 Objects.requireNonNullElse(keyRetention, DEFAULT_KEY_RETENTION),
                 root,
                 Objects.requireNonNullElse(properties, Map.of()),
-                fieldIds);
+                fieldIds,
+                Objects.requireNonNullElse(indexColumns, List.of()),
+                Objects.requireNonNullElse(keyColumns, List.of()));
     }
 
     /** The columns with their ids and all that lies inside them. Computed on each call. */
@@ -108,9 +131,17 @@ public record TableDefinition(
 
     /** Every leaf, partition columns included, depth first. Computed on each call. */
     public List<Leaf> leaves() {
-        List<Leaf> leaves = new ArrayList<>();
-        collectLeaves(schema, new ArrayList<>(), leaves);
-        return List.copyOf(leaves);
+        return leavesOf(schema, fieldIds);
+    }
+
+    /** The leaves of {@link #indexColumns}, in its order. Computed on each call. */
+    public List<Leaf> indexLeaves() {
+        return indexColumns.isEmpty() ? List.of() : IndexedColumns.byBounds(indexColumns, leaves());
+    }
+
+    /** The leaves of {@link #keyColumns}, in its order. Computed on each call. */
+    public List<Leaf> keyLeaves() {
+        return keyColumns.isEmpty() ? List.of() : IndexedColumns.byValues(keyColumns, leaves(), partitionBy);
     }
 
     /** The number of {@link #leaves}, which tells the schemas of one table apart. */
@@ -145,7 +176,16 @@ public record TableDefinition(
         SchemaRules.check(wider, partitionBy);
         FieldIds grown = Numbering.grown(numbers(), schema, StoredNames.apart(wider));
         return new TableDefinition(
-                wider, partitionBy, checkpointInterval, retention, keyRetention, root, properties, grown);
+                wider,
+                partitionBy,
+                checkpointInterval,
+                retention,
+                keyRetention,
+                root,
+                properties,
+                grown,
+                indexColumns,
+                keyColumns);
     }
 
     /** What the table with this id becomes by gaining columns, each of which gets storage of its own. */
@@ -168,22 +208,59 @@ public record TableDefinition(
     }
 
     public TableDefinition withCheckpointInterval(int interval) {
-        return new TableDefinition(schema, partitionBy, interval, retention, keyRetention, root, properties, fieldIds);
+        return new TableDefinition(
+                schema,
+                partitionBy,
+                interval,
+                retention,
+                keyRetention,
+                root,
+                properties,
+                fieldIds,
+                indexColumns,
+                keyColumns);
     }
 
     public TableDefinition withRetention(Duration period) {
         return new TableDefinition(
-                schema, partitionBy, checkpointInterval, period, keyRetention, root, properties, fieldIds);
+                schema,
+                partitionBy,
+                checkpointInterval,
+                period,
+                keyRetention,
+                root,
+                properties,
+                fieldIds,
+                indexColumns,
+                keyColumns);
     }
 
     public TableDefinition withKeyRetention(Duration period) {
         return new TableDefinition(
-                schema, partitionBy, checkpointInterval, retention, period, root, properties, fieldIds);
+                schema,
+                partitionBy,
+                checkpointInterval,
+                retention,
+                period,
+                root,
+                properties,
+                fieldIds,
+                indexColumns,
+                keyColumns);
     }
 
     public TableDefinition withRoot(@Nullable String folder) {
         return new TableDefinition(
-                schema, partitionBy, checkpointInterval, retention, keyRetention, folder, properties, fieldIds);
+                schema,
+                partitionBy,
+                checkpointInterval,
+                retention,
+                keyRetention,
+                folder,
+                properties,
+                fieldIds,
+                indexColumns,
+                keyColumns);
     }
 
     /** This definition with these properties set, and without those whose value is null. */
@@ -196,7 +273,41 @@ public record TableDefinition(
                 keyRetention,
                 root,
                 TableProperties.changed(properties, changes),
-                fieldIds);
+                fieldIds,
+                indexColumns,
+                keyColumns);
+    }
+
+    public TableDefinition withIndexColumns(List<String> names) {
+        return new TableDefinition(
+                schema,
+                partitionBy,
+                checkpointInterval,
+                retention,
+                keyRetention,
+                root,
+                properties,
+                fieldIds,
+                names,
+                keyColumns);
+    }
+
+    public TableDefinition withKeyColumns(List<String> names) {
+        return new TableDefinition(
+                schema,
+                partitionBy,
+                checkpointInterval,
+                retention,
+                keyRetention,
+                root,
+                properties,
+                fieldIds,
+                indexColumns,
+                names);
+    }
+
+    private static List<String> namesOf(List<Leaf> leaves) {
+        return leaves.stream().map(Leaf::name).toList();
     }
 
     private static int countLeaves(List<Field> fields) {
@@ -207,11 +318,18 @@ public record TableDefinition(
         return count;
     }
 
-    private void collectLeaves(List<Field> fields, List<String> path, List<Leaf> leaves) {
+    private static List<Leaf> leavesOf(List<Field> schema, @Nullable FieldIds fieldIds) {
+        List<Leaf> leaves = new ArrayList<>();
+        collectLeaves(schema, fieldIds, new ArrayList<>(), leaves);
+        return List.copyOf(leaves);
+    }
+
+    private static void collectLeaves(
+            List<Field> fields, @Nullable FieldIds fieldIds, List<String> path, List<Leaf> leaves) {
         for (Field field : fields) {
             path.add(field.name());
             if (field.type() instanceof DataType.Struct struct) {
-                collectLeaves(struct.fields(), path, leaves);
+                collectLeaves(struct.fields(), fieldIds, path, leaves);
             } else {
                 int key = fieldIds == null
                         ? leaves.size()

@@ -359,6 +359,12 @@ public final class Committer {
                 wider = wider.gaining(how.addColumns(), draft.id());
                 requireCreatable(wider);
             }
+            if (how.indexColumns() != null) {
+                wider = wider.withIndexColumns(how.indexColumns());
+            }
+            if (how.keyColumns() != null) {
+                wider = wider.withKeyColumns(how.keyColumns());
+            }
             return how.retention() == null ? wider : wider.withRetention(how.retention());
         }
 

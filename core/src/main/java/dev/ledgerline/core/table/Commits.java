@@ -189,10 +189,9 @@ final class Commits {
     }
 
     long alter(TableChange change, CommitOptions options) {
-        if (change.addColumns().isEmpty()
-                && change.retention() == null
-                && change.properties().isEmpty()) {
-            throw LedgerlineException.badRequest("Give columns to add, a retention or properties.");
+        if (change.changesNothing()) {
+            throw LedgerlineException.badRequest(
+                    "Give columns to add, a retention, properties, indexColumns or keyColumns.");
         }
         CommitRequest request = CommitRequest.of(table.current().id(), Change.EMPTY, options, storage.platform());
         return versionOf(request.altering(change));

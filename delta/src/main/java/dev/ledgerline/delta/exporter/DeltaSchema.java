@@ -53,7 +53,9 @@ final class DeltaSchema {
                 table.keyRetention(),
                 null,
                 Map.of(),
-                table.fieldIds());
+                table.fieldIds(),
+                List.of(),
+                List.of());
     }
 
     /** Asks as little of readers as the columns allow, since many refuse a feature that they do not know. */
