@@ -70,7 +70,7 @@ final class FloorCheck {
                 settled.add(run.id());
             }
         }
-        for (LiveRun run : layout.files().runs()) {
+        for (LiveRun run : layout.files().needed().toList()) {
             DeadRows.Saved saved = run.dead().saved();
             if (saved != null && !settled.contains(saved.id())) {
                 saved.read(storage);

@@ -56,7 +56,7 @@ public final class ReadCheck {
     public static ReadCheck ofPlan(
             TableLog table, Planner planner, TableState head, long readVersion, Condition where, boolean serializable) {
         ReadCheck check = new ReadCheck(table, planner, readVersion, where, serializable);
-        Snapshot files = table.at(head, readVersion).files();
+        Snapshot files = table.at(head, readVersion).files().forPlans();
         List<RoaringBitmap> selected = planner.select(table.storage().open(files), where);
         for (int i = 0; i < selected.size(); i++) {
             check.plan(files.runs().get(i).ref(), selected.get(i));

@@ -8,12 +8,15 @@ import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Rows;
+import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,7 @@ final class Restore implements Proposal {
 
     private Map<String, Entry.Epoch> epochs = Map.of();
     private List<Rows> killed = List.of();
+    private Snapshot searched = Snapshot.EMPTY;
     private Duration lastStep = Duration.ZERO;
     private int openSteps;
     private long preparedMillis;
@@ -117,7 +121,8 @@ final class Restore implements Proposal {
         TableState head = table.head().peek();
         if (!isDecided(head)) {
             actions.advance(head);
-            killed = actions.killedIn(head.files());
+            searched = head.files();
+            killed = actions.killedIn(searched);
             expired = lossAmong(actions, head);
         }
         lastStep = Duration.ofNanos(platform.nanoTime() - startNanos);
@@ -148,9 +153,14 @@ final class Restore implements Proposal {
         return isDecided(draft) || (undo != null && undo.version() == draft.version() && knowsKilledIn(draft));
     }
 
-    /** A compaction may have moved the rows since. */
+    /** A compaction or a fill of keys may have moved the rows since. */
     private boolean knowsKilledIn(TableState draft) {
-        return killed.stream().allMatch(rows -> draft.files().holds(rows.run()));
+        return killed.stream().allMatch(rows -> {
+            LiveRun now = draft.files().find(rows.run());
+            return now != null
+                    && now.liveRows()
+                            == Objects.requireNonNull(searched.find(rows.run())).liveRows();
+        });
     }
 
     @Override

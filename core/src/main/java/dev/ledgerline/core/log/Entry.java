@@ -190,6 +190,15 @@ public sealed interface Entry {
             @Tag("o") List<LiveRun> outputs,
             @Tag("r") List<RunId> released) implements Entry {}
 
+    /**
+     * Live files got their keys, which count from the next version on. Unlike a rewrite, no replay may pass it over.
+     *
+     * @param files their entries again, with keys. Dead rows are of paths that a commit has named since they were read
+     * @param killed where the sequencer found the entries that these replace
+     */
+    @Tag("fill")
+    record KeysFilled(@Tag("f") LiveRun files, @Tag("x") List<Rows> killed) implements Entry {}
+
     /** Runs of records were merged or dropped. */
     @Tag("records")
     record RecordsRewritten(

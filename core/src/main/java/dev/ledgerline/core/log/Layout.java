@@ -71,13 +71,13 @@ public record Layout(
     }
 
     public Stream<RunRef> runs() {
-        return Stream.concat(files.runs().stream().map(LiveRun::ref), records());
+        return Stream.concat(files.needed().map(LiveRun::ref).distinct(), records());
     }
 
     /** The runs and bitmaps that this needs in order to be read. */
     public Stream<RunId> named() {
         return Stream.concat(
-                files.runs().stream().flatMap(LiveRun::named), records().map(RunRef::id));
+                files.needed().flatMap(LiveRun::named).distinct(), records().map(RunRef::id));
     }
 
     /** Those of {@link #named} that are objects of the store. Unfolded runs are carried by whatever holds this. */

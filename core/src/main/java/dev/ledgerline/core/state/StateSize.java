@@ -6,6 +6,8 @@ import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.log.EpochsSize;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.snapshot.LiveRun;
+import java.util.List;
+import java.util.Objects;
 
 /** About how much heap a state takes. */
 public final class StateSize {
@@ -40,6 +42,9 @@ public final class StateSize {
         long bytes = layout.tailBytes() + ITEM_BYTES * items;
         for (LiveRun run : layout.files().runs()) {
             bytes += run.dead().recent().getLongSizeInBytes();
+        }
+        for (LiveRun run : Objects.requireNonNullElse(layout.files().beforeFills(), List.<LiveRun>of())) {
+            bytes += ITEM_BYTES + Layout.inlineBytes(run.ref());
         }
         for (DatedRun run : layout.keys()) {
             bytes += run.ref().serializedBytes();

@@ -14,6 +14,7 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Derivation;
 import dev.ledgerline.core.snapshot.Lineage;
 import dev.ledgerline.core.snapshot.LiveRun;
+import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Resolution;
 import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.snapshot.Snapshot;
@@ -125,6 +126,8 @@ public final class Transitions {
             return state.withMerges(without(state.merges(), abandoned.id()));
         } else if (entry instanceof Entry.FilesRewritten rewritten) {
             return rewriteFiles(state, rewritten);
+        } else if (entry instanceof Entry.KeysFilled filled) {
+            return fillKeys(state, filled);
         } else if (entry instanceof Entry.RecordsRewritten rewritten) {
             return rewriteRecords(state, rewritten);
         } else if (entry instanceof Entry.KeysSaved saved) {
@@ -204,9 +207,8 @@ public final class Transitions {
     private Layout commit(Layout layout, Entry.Commit commit, long slot) {
         Change change = commit.change();
         Snapshot files = layout.files();
-        List<Rows> killed = shortcuts && commit.killed().stream().allMatch(rows -> files.holds(rows.run()))
-                ? commit.killed()
-                : new Resolution(storage, change).killedIn(files);
+        List<Rows> killed =
+                canUse(commit.killed(), files) ? commit.killed() : new Resolution(storage, change).killedIn(files);
         List<DatedRun> removed = change.removes().stream()
                 .map(ref -> new DatedRun(ref, ref.rows(), commit.timeMillis(), commit.version(), 0))
                 .toList();
@@ -219,6 +221,18 @@ public final class Transitions {
                 layout.claims(),
                 Receipts.of(layout.receipts()).plus(receipt),
                 layout.forgottenSlot());
+    }
+
+    private boolean canUse(List<Rows> positions, Snapshot files) {
+        return shortcuts && positions.stream().allMatch(rows -> files.holds(rows.run()));
+    }
+
+    private TableState fillKeys(TableState state, Entry.KeysFilled entry) {
+        Snapshot files = state.files();
+        List<Rows> killed = canUse(entry.killed(), files)
+                ? entry.killed()
+                : new PathSet(storage, List.of(storage.open(entry.files()))).liveRowsIn(files);
+        return state.withLayout(state.layout().withFiles(files.fill(killed, entry.files())));
     }
 
     private static TableState remember(TableState state, String key, Outcome outcome, long timeMillis) {

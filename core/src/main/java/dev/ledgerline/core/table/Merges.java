@@ -91,7 +91,7 @@ public final class Merges {
         table.versions().requireRetained(head, readVersion);
         try (HeldCondition where = planner.parse(request.where(), head.definition())) {
             Splits splits = planner.split(
-                    storage.open(table.at(head, readVersion).files()), where.condition(), request.tasks());
+                    storage.open(table.at(head, readVersion).files().forPlans()), where.condition(), request.tasks());
             return new MergePlan(request, readVersion, splits.files(), splits.ranges());
         }
     }

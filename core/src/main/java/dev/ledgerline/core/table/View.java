@@ -17,6 +17,6 @@ public record View(String tableId, long version, Instant time, TableDefinition d
                 state.version(),
                 Instant.ofEpochMilli(state.timeMillis()),
                 state.definition(),
-                storage.open(state.files()));
+                storage.open(state.files().forPlans()));
     }
 }

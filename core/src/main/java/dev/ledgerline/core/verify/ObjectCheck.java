@@ -81,7 +81,7 @@ final class ObjectCheck {
 
     void layout(Layout layout) {
         runs(layout.runs().filter(run -> !run.isInline() && checked.add(run.id())), Run::verify);
-        for (LiveRun run : layout.files().runs()) {
+        for (LiveRun run : layout.files().needed().toList()) {
             DeadRows.Saved saved = run.dead().saved();
             if (saved != null && checked.add(saved.id())) {
                 check(() -> saved.read(storage));
