@@ -1,7 +1,7 @@
 package dev.ledgerline.core.run;
 
 /** Sequences of numbers, each stored as {@code (value - base) / step} in as few bits as the largest needs. */
-final class BitPacking {
+public final class BitPacking {
     /** A wider value could straddle nine bytes, so it takes a whole word and one load always suffices. */
     static final int WIDEST_PACKED = 56;
 
@@ -10,7 +10,7 @@ final class BitPacking {
     private BitPacking() {}
 
     /** Writes {@code values[0, count)}, and returns the positions of the lowest and the highest. */
-    static Vector.Extremes write(long[] values, int count, ByteSink out) {
+    public static Vector.Extremes write(long[] values, int count, ByteSink out) {
         Vector.Extremes extremes = extremes(values, count);
         long base = count == 0 ? 0 : values[extremes.lowestRow()];
         long range = count == 0 ? 0 : values[extremes.highestRow()] - base;
@@ -73,7 +73,7 @@ final class BitPacking {
     }
 
     /** Passes a sequence of {@code count} values, and puts those in {@code [from, to)} at the front of {@code into}. */
-    static void read(ByteSource in, int count, int from, int to, long[] into) {
+    public static void read(ByteSource in, int count, int from, int to, long[] into) {
         PackedNumbers.readFrom(in, count).unpack(from, to, into);
     }
 

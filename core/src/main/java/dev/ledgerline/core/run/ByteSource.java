@@ -6,46 +6,46 @@ import static dev.ledgerline.core.run.Checks.check;
  * A position in some bytes, which throws {@link MalformedException} rather than pass their end. The array goes on for
  * {@link #SLACK_BYTES} past that end, so decoders may load whole words.
  */
-final class ByteSource {
-    static final int SLACK_BYTES = Long.BYTES;
+public final class ByteSource {
+    public static final int SLACK_BYTES = Long.BYTES;
 
     /** In a varint, set in every byte but the last. */
     private static final long HIGH_BITS = 0x8080808080808080L;
 
-    byte[] bytes = {};
-    int position;
-    int limit;
+    public byte[] bytes = {};
+    public int position;
+    public int limit;
 
-    ByteSource wrap(byte[] array, int from, int to) {
+    public ByteSource wrap(byte[] array, int from, int to) {
         bytes = array;
         position = from;
         limit = to;
         return this;
     }
 
-    int remaining() {
+    public int remaining() {
         return limit - position;
     }
 
     /** Passes {@code length} bytes and returns where they start. */
-    int skip(long length) {
+    public int skip(long length) {
         check(length >= 0 && length <= remaining(), "a section ends early");
         int start = position;
         position += (int) length;
         return start;
     }
 
-    int readByte() {
+    public int readByte() {
         check(position < limit, "a section ends early");
         return bytes[position++] & 0xFF;
     }
 
-    long readLong() {
+    public long readLong() {
         return LittleEndian.getLong(bytes, skip(Long.BYTES));
     }
 
     /** Up to eight bytes are decoded without a branch, since the lengths of sizes and times are unpredictable. */
-    long readVarint() {
+    public long readVarint() {
         long word = LittleEndian.getLong(bytes, position);
         int length = varintLength(word);
         if (length > Long.BYTES) {
@@ -81,7 +81,7 @@ final class ByteSource {
         throw new MalformedException("a number does not end");
     }
 
-    long readZigzag() {
+    public long readZigzag() {
         return fromZigzag(readVarint());
     }
 
@@ -90,7 +90,7 @@ final class ByteSource {
     }
 
     /** A number from 0 to {@code most}. */
-    int readCount(int most) {
+    public int readCount(int most) {
         long count = bytes[position];
         if (count >= 0 && position < limit) {
             position++;

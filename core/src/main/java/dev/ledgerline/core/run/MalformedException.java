@@ -1,10 +1,10 @@
 package dev.ledgerline.core.run;
 
 /** Bytes that no writer produces. Whoever knows the object they came from turns this into {@code corrupt}. */
-final class MalformedException extends RuntimeException {
+public final class MalformedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    MalformedException(String problem) {
+    public MalformedException(String problem) {
         super(problem);
     }
 }

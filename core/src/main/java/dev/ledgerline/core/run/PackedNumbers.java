@@ -4,9 +4,9 @@ import static dev.ledgerline.core.run.Checks.check;
 
 /** A sequence that {@link BitPacking} wrote, where it lies: each value is {@code base + step * x}. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record PackedNumbers(byte[] bytes, int start, int width, long base, long step) {
+public record PackedNumbers(byte[] bytes, int start, int width, long base, long step) {
     /** Passes a sequence of {@code count} values. */
-    static PackedNumbers readFrom(ByteSource in, int count) {
+    public static PackedNumbers readFrom(ByteSource in, int count) {
         int header = in.readByte();
         int width = header & ~BitPacking.HAS_STEP;
         check(width <= BitPacking.WIDEST_PACKED || width == Long.SIZE, "numbers have an impossible width");
@@ -16,7 +16,7 @@ record PackedNumbers(byte[] bytes, int start, int width, long base, long step) {
     }
 
     /** Puts the values {@code [from, to)} at the front of {@code into}. */
-    void unpack(int from, int to, long[] into) {
+    public void unpack(int from, int to, long[] into) {
         long mask = mask();
         int bit = from * width;
         for (int i = 0; i < to - from; i++, bit += width) {

@@ -16,7 +16,7 @@ public abstract sealed class Vector permits LongVector, DoubleVector, Int128Vect
     boolean[] present = NO_ROWS;
     int size;
 
-    record Extremes(int lowestRow, int highestRow) {}
+    public record Extremes(int lowestRow, int highestRow) {}
 
     public abstract Kind kind();
 
