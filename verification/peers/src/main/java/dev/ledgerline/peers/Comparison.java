@@ -44,14 +44,15 @@ public final class Comparison implements Callable<Integer> {
             names = "--only",
             split = ",",
             paramLabel = "NAME",
-            description = "Some of ${COMPLETION-CANDIDATES} (default: all but SPARK).")
-    private List<Contestant.Name> contestants = List.copyOf(EnumSet.complementOf(EnumSet.of(Contestant.Name.SPARK)));
+            description = "Some of ${COMPLETION-CANDIDATES} (default: all but SPARK and POSTGRESQL).")
+    private List<Contestant.Name> contestants =
+            List.copyOf(EnumSet.complementOf(EnumSet.of(Contestant.Name.SPARK, Contestant.Name.POSTGRESQL)));
 
     @Option(
             names = "--steps",
             split = ",",
             paramLabel = "STEP",
-            description = "Some of FULL_CHECKPOINT, PLANS, MERGE, COMMITS.")
+            description = "Some of FULL_CHECKPOINT, PLANS, SERVED_PLANS, MERGE, COMMITS.")
     private List<Step> chosenSteps = List.of(Step.values());
 
     @Option(
@@ -86,9 +87,9 @@ public final class Comparison implements Callable<Integer> {
         Scoreboard scores = new Scoreboard();
         try (Workspace workspace = Workspace.empty(scratch, Workspace.TABLE)) {
             for (Contestant.Name name : contestants) {
-                Scenario scenario = new Scenario(table, workspace.newFolder(name.name()));
+                Scenario scenario = new Scenario(table, workspace.newFolder(name.name()), pinned);
                 for (Step step : steps()) {
-                    List<Figure> figures = StepProcess.run(name, step, scenario, pinned, workspace);
+                    List<Figure> figures = StepProcess.run(name, step, scenario, workspace);
                     figures.forEach(figure -> Lines.print(out, "%-14s %s", name.title, figure));
                     scores.add(name, step, figures);
                 }

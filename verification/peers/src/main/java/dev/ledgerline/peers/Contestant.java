@@ -13,7 +13,8 @@ interface Contestant {
         KERNEL("Delta Kernel"),
         SPARK("Delta Spark"),
         ICEBERG("Iceberg"),
-        DUCKDB("DuckDB");
+        DUCKDB("DuckDB"),
+        POSTGRESQL("PostgreSQL");
 
         final String title;
 
@@ -28,12 +29,13 @@ interface Contestant {
                 case SPARK -> new FormatSteps(scenario, new SparkTable(scenario));
                 case ICEBERG -> new FormatSteps(scenario, new IcebergTable(scenario));
                 case DUCKDB -> new DuckDbSteps(scenario);
+                case POSTGRESQL -> new PostgresSteps(scenario);
             };
         }
 
         /** Iceberg gathers a commit's files on the heap, at about 12 kB each. Spark caches the whole state. */
         long heapMebibytes(Step step, Scenario scenario) {
-            if (step == Step.BUILD || this == LEDGERLINE) {
+            if (step == Step.BUILD || step == Step.SERVED_PLANS || this == LEDGERLINE) {
                 return 8_000;
             }
             if (this == SPARK) {

@@ -3,7 +3,10 @@ package dev.ledgerline.peers;
 import dev.ledgerline.api.At;
 import dev.ledgerline.bench.history.LoadSettings;
 import dev.ledgerline.bench.history.MergeTimes;
+import dev.ledgerline.bench.history.Observation;
 import dev.ledgerline.bench.history.Report;
+import dev.ledgerline.bench.history.RequestClass;
+import dev.ledgerline.bench.load.Session;
 import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.bench.parts.Checkpoints;
 import dev.ledgerline.bench.parts.EmbeddedPlanner;
@@ -18,11 +21,13 @@ import dev.ledgerline.bench.rig.CpuSet;
 import dev.ledgerline.bench.rig.Workspace;
 import dev.ledgerline.bench.synth.Synthesizer;
 import dev.ledgerline.client.LedgerlineClient;
+import dev.ledgerline.client.PlanFormat;
 import dev.ledgerline.core.disk.Resources;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 
 /**
@@ -51,6 +56,7 @@ final class LedgerlineSteps implements Contestant {
             case CHECKPOINT -> onCopy(base, this::checkpoint);
             case FULL_CHECKPOINT -> onCopy(withTail, this::fullCheckpoint);
             case PLANS -> onCopy(withTail, this::plans);
+            case SERVED_PLANS -> onCopy(base, this::servedPlans);
             case MERGE -> onCopy(base, this::merge);
             case COMMITS -> onCopy(base, this::commits);
         };
@@ -91,6 +97,29 @@ final class LedgerlineSteps implements Contestant {
                             query -> planner.plan(query, At.newest()),
                             scenario.oracle()::answerAtNewest)
                     .measure(planner.batches(At.newest()));
+        }
+    }
+
+    private List<Figure> servedPlans(Workspace workspace) {
+        ClusterSettings pinned =
+                new ClusterSettings(1, CLUSTER.memoryBytes(), SPILL_CAP_BYTES, scenario.cores(), false);
+        try (Cluster cluster = new Cluster(workspace, pinned);
+                Session session = cluster.newSession(ServedPlans.LOAD)) {
+            return new ServedPlans(scenario.table(), new Coordinator(session)).measure();
+        }
+    }
+
+    private record Coordinator(Session session) implements ServedPlans.Server {
+        @Override
+        public ServedPlans.Planned plan(Query query) {
+            Observation seen = session.plan(RequestClass.FINAL_CHECK, query, PlanFormat.ARROW, session.nowMicros());
+            return new ServedPlans.Planned(seen.version(), Objects.requireNonNull(seen.answer(), seen.failure()));
+        }
+
+        @Override
+        public long commit(long number) {
+            return session.commit(session.table(), number, session.actions(number), session.nowMicros())
+                    .version();
         }
     }
 

@@ -6,6 +6,7 @@ import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.bench.model.Shipments;
 import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.parts.Checkpoints;
+import dev.ledgerline.bench.rig.CpuSet;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 
@@ -14,7 +15,7 @@ import java.util.stream.LongStream;
  *
  * @param folder the contestant's own
  */
-record Scenario(Shipments table, Path folder) {
+record Scenario(Shipments table, Path folder, CpuSet cores) {
     static final int TAIL_FILES = Checkpoints.COMMITS * Checkpoints.FILES_PER_COMMIT;
 
     private static final int MERGED_ONE_IN = 5;

@@ -9,6 +9,8 @@ enum Step {
     /** Ledgerline's alone: the peers' only checkpoint rewrites everything. */
     FULL_CHECKPOINT,
     PLANS,
+    /** Small plans over sockets, on the base, for the contestants that are servers. */
+    SERVED_PLANS,
     COMMITS,
     MERGE
 }

@@ -21,7 +21,7 @@ public final class StepProcess {
 
     private StepProcess() {}
 
-    static List<Figure> run(Contestant.Name name, Step step, Scenario scenario, CpuSet cores, Workspace workspace)
+    static List<Figure> run(Contestant.Name name, Step step, Scenario scenario, Workspace workspace)
             throws IOException {
         ProcessBuilder command = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -38,9 +38,11 @@ public final class StepProcess {
                 name.name(),
                 step.name(),
                 scenario.folder().toString(),
-                Json.mapper().writeValueAsString(scenario.spec()));
+                Json.mapper().writeValueAsString(scenario.spec()),
+                Json.mapper().writeValueAsString(scenario.cores()));
         command.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
-        CpuSet allowed = step == Step.BUILD ? CpuSet.UNPINNED : cores;
+        // A server gets the cores, and its clients the others.
+        CpuSet allowed = step == Step.BUILD || step == Step.SERVED_PLANS ? CpuSet.UNPINNED : scenario.cores();
         int status = Launcher.awaitExit(workspace.start(allowed.pin(command).inheritIO()), LONGEST_STEP);
         if (status != 0) {
             throw new IOException(name.title + " failed in the step " + step + ", with exit status " + status + ".");
@@ -49,7 +51,7 @@ public final class StepProcess {
                 Json.mapper().readValue(scenario.folder().resolve(FIGURES_FILE).toFile(), Figure[].class));
     }
 
-    /** Takes the contestant, the step, the folder, and the table's specification as JSON. */
+    /** Takes the contestant, the step, the folder, and the table's specification and the cores as JSON. */
     public static void main(String[] arguments) {
         Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> {
             thread.getThreadGroup().uncaughtException(thread, failure);
@@ -57,8 +59,10 @@ public final class StepProcess {
         });
         try {
             Path folder = Path.of(arguments[2]);
-            Scenario scenario =
-                    new Scenario(new Shipments(Json.mapper().readValue(arguments[3], TableSpec.class)), folder);
+            Scenario scenario = new Scenario(
+                    new Shipments(Json.mapper().readValue(arguments[3], TableSpec.class)),
+                    folder,
+                    Json.mapper().readValue(arguments[4], CpuSet.class));
             List<Figure> figures =
                     Contestant.Name.valueOf(arguments[0]).in(scenario).run(Step.valueOf(arguments[1]));
             Json.mapper().writeValue(folder.resolve(FIGURES_FILE).toFile(), figures);

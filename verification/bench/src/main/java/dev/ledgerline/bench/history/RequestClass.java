@@ -1,6 +1,9 @@
 package dev.ledgerline.bench.history;
 
+import dev.ledgerline.bench.model.Queries;
+import dev.ledgerline.bench.model.Query;
 import java.util.Locale;
+import java.util.random.RandomGenerator;
 
 /** The kinds of request that are reported apart. */
 public enum RequestClass {
@@ -26,6 +29,16 @@ public enum RequestClass {
 
     public boolean isSmallPlan() {
         return compareTo(DAY_AND_COLUMN) <= 0;
+    }
+
+    /** A query of this class of small plan. */
+    public Query smallQuery(Queries queries, RandomGenerator random, long newestPosition) {
+        return switch (this) {
+            case NEEDLE -> queries.needle(random);
+            case RANGE_OR_PREFIX -> queries.rangeOrPrefix(random);
+            case MINUTES -> queries.minutes(random, newestPosition);
+            default -> queries.dayAndColumn(random);
+        };
     }
 
     /** Whether its client gives up in a run with an overload. The others take seconds at the best of times. */

@@ -89,12 +89,7 @@ final class Analysts {
     }
 
     private Query smallQuery(RequestClass type, RandomGenerator random) {
-        return switch (type) {
-            case NEEDLE -> queries.needle(random);
-            case RANGE_OR_PREFIX -> queries.rangeOrPrefix(random);
-            case MINUTES -> queries.minutes(random, session.newestPosition());
-            default -> queries.dayAndColumn(random);
-        };
+        return type.smallQuery(queries, random, session.newestPosition());
     }
 
     private Runnable withoutPause(SplittableRandom seeds) {

@@ -17,13 +17,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 
 /** The addresses of the servers that a benchmark starts, and plain requests to them. */
-final class Loopback {
+public final class Loopback {
     private static final Duration POLL = Duration.ofMillis(10);
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
     private Loopback() {}
 
-    static InetSocketAddress freeAddress() {
+    public static InetSocketAddress freeAddress() {
         InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         try (ServerSocket socket = new ServerSocket(0, 1, any.getAddress())) {
             return new InetSocketAddress(any.getAddress(), socket.getLocalPort());

@@ -37,7 +37,7 @@ public final class Programs {
         }
     }
 
-    static void run(List<String> command) {
+    public static void run(List<String> command) {
         try {
             Process process =
                     new ProcessBuilder(command).redirectErrorStream(true).start();

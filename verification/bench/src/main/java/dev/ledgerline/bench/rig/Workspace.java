@@ -20,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +110,8 @@ public final class Workspace implements AutoCloseable {
                         "--columns=" + spec.columns(),
                         "--seed=" + spec.seed()));
         if (spec.keyColumn() != null) {
-            synth.command().add("--ids=" + spec.ids());
+            synth.command(Stream.concat(synth.command().stream(), Stream.of("--ids=" + spec.ids()))
+                    .toList());
         }
         connection.accept(synth);
         Path log = folder.resolve("log");
