@@ -27,8 +27,9 @@ record PostgresTable(Shipments model, Connection database) {
             "USING gist (event_time) INCLUDE (path, size)",
             "USING gist (shipment_id) INCLUDE (path, size)",
             "USING gist (tracking_no) INCLUDE (path, size)",
-            "USING gist (event_date, shipment_id) INCLUDE (path, size)",
-            "USING gist (event_date, tracking_no) INCLUDE (path, size)",
+            // Without their conditions, these would be chosen for plans that name no day, which take 12 times as long.
+            "USING gist (event_date, shipment_id) INCLUDE (path, size) WHERE event_date IS NOT NULL",
+            "USING gist (event_date, tracking_no) INCLUDE (path, size) WHERE event_date IS NOT NULL",
             "(event_date, max_weight_kg) INCLUDE (path, size)",
             "(number)");
 
