@@ -19,6 +19,24 @@ only refuses names that should not be used again anyway.
 
 A drop had the same flaw: it forgot the claims while a paused vacuum could still delete in the folder. Claims now survive it.
 
+## A store that is emptied
+
+With its catalog gone, a store gives `STORE/NAME` out again, and the next table knows nothing of the old one's claims. We had wrongly taken unique
+locations to make release 0.3's aimed deletes needless. `CheckedDelete` brings them back for vacuum and cleanup.
+
+| option | verdict |
+| --- | --- |
+| A unique folder for a name's first table too | Complete, but writers rely on `STORE/NAME` |
+| Release 0.3's way: open folders and version ids, and for data files nothing in a plain bucket | Leaves Amazon without versioning, and a directory whose folders stay |
+| List the ETags before each batch | Doubles vacuum's reads |
+| Rename a file aside, look at it, and put a wrong one back | Closes the gap between two system calls, but hides a live file meanwhile, and for good after a crash |
+| **Release 0.3's way, with the ETag from the listing or HEAD that judged the file, and each file's inode, date and size** | Chosen. Vacuum makes no further request on S3. Cleanup lists each batch once more, as in 0.3 |
+
+Amazon's [guide](https://docs.aws.amazon.com/AmazonS3/latest/userguide/conditional-deletes.html) says that both kinds of delete compare the ETag, which was tried only on S3Proxy.
+MinIO's source of February 2026 reads only a key and a version id from a batch (`ObjectToDelete`), and no condition in `DeleteObjectHandler`. A real MinIO agrees.
+
+Release 0.3 had one more gap. If a bucket proved to be versioned only by a delete's answer, it listed the versions after its check. The batch now starts again.
+
 ## A wrong clock
 
 A coordinator whose clock was 30 days fast (under libfaketime) answered 410 for a version a second old, and vacuumed its

@@ -5,11 +5,11 @@ import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Store.Dated;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -225,10 +225,14 @@ final class Bucket {
         return head(key).map(HeadObjectResponse::contentLength).orElse(-1L);
     }
 
-    OptionalLong storedMillis(String key) {
-        return head(key).map(HeadObjectResponse::lastModified).stream()
-                .mapToLong(Instant::toEpochMilli)
-                .findAny();
+    Optional<Dated> find(String key) {
+        return head(key)
+                .map(found -> new Dated(
+                        key,
+                        found.lastModified() == null
+                                ? OptionalLong.empty()
+                                : OptionalLong.of(found.lastModified().toEpochMilli()),
+                        found.eTag()));
     }
 
     ListObjectsV2Response listPage(String prefix, int keys, Consumer<ListObjectsV2Request.Builder> details) {
@@ -288,10 +292,12 @@ final class Bucket {
                 return Boolean.TRUE.equals(client.deleteObject(delete -> delete.bucket(name)
                                 .key(object.key())
                                 .versionId(object.versionId())
+                                .ifMatch(object.eTag())
                                 .overrideConfiguration(timeout))
                         .deleteMarker());
             } catch (S3Exception refusal) {
-                if (isImpossibleName(refusal)) {
+                // With a condition, the last two say that the object which was meant is gone.
+                if (isImpossibleName(refusal) || refusal.statusCode() == 412 || hasCode(refusal, "NoSuchKey")) {
                     return false;
                 }
                 throw refusal;

@@ -1,7 +1,9 @@
 package dev.ledgerline.s3;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Names;
+import dev.ledgerline.core.store.Store.Dated;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.s3.Bucket.Deleted;
 import java.util.ArrayList;
@@ -65,6 +67,25 @@ final class Deletions {
             settled &= deleteVersions(batch);
         }
         return settled;
+    }
+
+    /** Names each object by its versions, or else by its ETag, which Amazon compares and MinIO ignores. */
+    Deletion prepare(List<Dated> objects) {
+        if (!objects.isEmpty() && keepsVersions()) {
+            List<Version> versions = explainingRefusal(
+                    () -> versionsOf(objects.stream().map(Dated::name).toList()));
+            return Deletion.of(() -> explainingRefusal(() -> remove(versions)));
+        }
+        return Deletion.of(() -> {
+            Deleted deleted = send(objects.stream().map(object -> ObjectIdentifier.builder()
+                    .key(object.name())
+                    .eTag(object.tag())
+                    .build()));
+            if (deleted.marked()) {
+                isVersioned = true;
+            }
+            return deleted.settled();
+        });
     }
 
     boolean keepsVersions() {

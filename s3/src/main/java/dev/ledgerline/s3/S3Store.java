@@ -6,6 +6,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import dev.ledgerline.core.disk.SpilledUpload;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
@@ -156,7 +157,9 @@ final class S3Store implements Store {
     private static Dated dated(S3Object object) {
         Instant stored = object.lastModified();
         return new Dated(
-                object.key(), stored == null ? OptionalLong.empty() : OptionalLong.of(stored.getEpochSecond() * 1000));
+                object.key(),
+                stored == null ? OptionalLong.empty() : OptionalLong.of(stored.getEpochSecond() * 1000),
+                object.eTag());
     }
 
     @Override
@@ -184,6 +187,12 @@ final class S3Store implements Store {
     }
 
     @Override
+    public Deletion prepareDelete(List<Dated> objects) {
+        return deletions.prepare(
+                objects.stream().filter(object -> isPossible(object.name())).toList());
+    }
+
+    @Override
     public boolean keepsVersions() {
         return deletions.keepsVersions();
     }
@@ -195,9 +204,11 @@ final class S3Store implements Store {
 
     /** A longer name can be no object's, and S3 would refuse its whole batch. */
     private static List<String> possible(List<String> names) {
-        return names.stream()
-                .filter(name -> Names.checked(name).getBytes(UTF_8).length <= LONGEST_KEY_BYTES)
-                .toList();
+        return names.stream().filter(S3Store::isPossible).toList();
+    }
+
+    private static boolean isPossible(String name) {
+        return Names.checked(name).getBytes(UTF_8).length <= LONGEST_KEY_BYTES;
     }
 
     /** Every answer is dated, and an empty listing is a cheap one. */
@@ -214,9 +225,13 @@ final class S3Store implements Store {
 
     @Override
     public OptionalLong storedMillis(String name) {
-        return Names.checked(name).getBytes(UTF_8).length > LONGEST_KEY_BYTES
-                ? OptionalLong.empty()
-                : bucket.storedMillis(name);
+        Dated found = find(name);
+        return found == null ? OptionalLong.empty() : found.storedMillis();
+    }
+
+    @Override
+    public @Nullable Dated find(String name) {
+        return isPossible(name) ? bucket.find(name).orElse(null) : null;
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreCheck;
+import dev.ledgerline.core.table.HeldUpVacuum;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -90,6 +91,28 @@ class MinioLockTest {
         if (minio != null) {
             minio.destroyForcibly().waitFor();
         }
+    }
+
+    @Test
+    void aVacuumThatIsHeldUpWhileAVersionedBucketIsEmptiedSparesTheNextTable() {
+        try (S3Client client = clientAt(port)) {
+            client.createBucket(create -> create.bucket("versioned"));
+            client.putBucketVersioning(
+                    put -> put.bucket("versioned").versioningConfiguration(config -> config.status("Enabled")));
+
+            HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(S3StoreProvider.open("s3://versioned/store", client));
+        }
+    }
+
+    @Test
+    void withoutVersioningItDoesIfItIsHeldUpBeforeItsCheck() {
+        HeldUpVacuum.BEFORE_ITS_CHECK.assertSparesTheNextTable(store.under("emptied-before"));
+    }
+
+    @Test
+    @KnownBug("vacuum-went-on-in-the-next-folder")
+    void andIfItIsHeldUpAfterItsCheck() {
+        HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(store.under("emptied-after"));
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreContract;
+import dev.ledgerline.core.table.HeldUpVacuum;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +15,11 @@ class S3StoreTest extends StoreContract {
     @Override
     protected Store newStore(Resources resources) {
         return Stores.open(S3Server.shared().newLocation(), resources);
+    }
+
+    @Test
+    void aVacuumThatIsHeldUpWhileTheBucketIsEmptiedSparesTheNextTable() {
+        HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(store);
     }
 
     @Test

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.disk.TestResources;
+import dev.ledgerline.core.store.CheckedDelete;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.table.HeldUpVacuum;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.Table;
@@ -17,6 +19,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -53,6 +56,22 @@ class VersionedBucketTest {
         client.close();
         relayed.close();
         relay.close();
+    }
+
+    @Test
+    void aCheckedDeleteThatFindsTheBucketVersionedChecksAgainBeforeItTakesTheVersions() {
+        storeVersions("file", 2);
+        AtomicInteger checks = new AtomicInteger();
+
+        CheckedDelete.run(store, List.of(store.find("file")), () -> checks.incrementAndGet() > 0);
+
+        assertThat(checks).hasValue(2);
+        assertThat(versions()).isEmpty();
+    }
+
+    @Test
+    void aVacuumThatIsHeldUpWhileTheBucketIsEmptiedSparesTheNextTable() {
+        HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(store);
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.ledgerline.core.disk.SpilledUpload;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.WaitingThreads;
+import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
@@ -102,7 +103,17 @@ public final class BlockCache extends ForwardingStore {
 
     @Override
     public boolean delete(List<String> names) {
-        boolean settled = inner.delete(names);
+        return forgetting(names, inner.delete(names));
+    }
+
+    @Override
+    public Deletion prepareDelete(List<Dated> objects) {
+        List<String> names = objects.stream().map(Dated::name).toList();
+        Deletion prepared = inner.prepareDelete(objects);
+        return new Deletion(() -> forgetting(names, prepared.run()), prepared::close);
+    }
+
+    private boolean forgetting(List<String> names, boolean settled) {
         names.forEach(this::distrust);
         return settled;
     }

@@ -9,7 +9,9 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.sequence.SingleUse;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CheckedDelete;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.ListedDates;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -140,10 +142,10 @@ final class Sweep {
 
     /** An earlier copy of this log, put back by hand, has the same names but not the floor's root. */
     private void delete(List<String> names, TableState root) {
-        if (!names.isEmpty()
-                && table.binding().isInForce()
-                && store.size(RootName.of(root).objectName()) >= 0) {
-            store.delete(names);
-        }
+        CheckedDelete.run(
+                store,
+                ListedDates.findAll(names, store, table.storage().resources().cores()),
+                () -> table.binding().isInForce()
+                        && store.size(RootName.of(root).objectName()) >= 0);
     }
 }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
@@ -17,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.StreamSupport;
@@ -145,12 +148,46 @@ public final class DirectoryStore implements Store {
 
     @Override
     public boolean delete(List<String> names) {
+        return deleteEach(names, DirectoryStore::deleteFile);
+    }
+
+    @Override
+    public Deletion prepareDelete(List<Dated> objects) {
+        List<String> names = objects.stream().map(Dated::name).toList();
+        PinnedFiles pinned = new PinnedFiles();
+        Map<Path, IOException> failures = new HashMap<>();
+        for (Path path : names.stream().map(this::path).toList()) {
+            try {
+                pinned.pin(path);
+            } catch (IOException failure) {
+                // It counts as a failure of that file's delete, so that a refusal holds up no other file.
+                failures.put(path, failure);
+            } catch (RuntimeException failure) {
+                pinned.close();
+                throw failure;
+            }
+        }
+        Unlink unlink = path -> {
+            IOException failure = failures.get(path);
+            if (failure != null) {
+                throw failure;
+            }
+            pinned.delete(path);
+        };
+        return new Deletion(() -> deleteEach(names, unlink), pinned::close);
+    }
+
+    private interface Unlink {
+        void file(Path path) throws IOException;
+    }
+
+    private boolean deleteEach(List<String> names, Unlink unlink) {
         Set<Path> touched = new LinkedHashSet<>();
         StoreException refusal = null;
         for (String name : names) {
             Path path = path(name);
             try {
-                deleteFile(path);
+                unlink.file(path);
                 touched.add(Folders.parent(path));
             } catch (IOException failure) {
                 StoreException failed = StoreException.failed("delete", path.toString(), failure);

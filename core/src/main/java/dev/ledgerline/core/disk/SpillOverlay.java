@@ -1,5 +1,6 @@
 package dev.ledgerline.core.disk;
 
+import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
@@ -45,6 +46,11 @@ public final class SpillOverlay extends ForwardingStore {
     @Override
     public boolean delete(List<String> names) {
         return spill.delete(names);
+    }
+
+    @Override
+    public Deletion prepareDelete(List<Dated> objects) {
+        return spill.prepareDelete(objects);
     }
 
     @Override

@@ -2,10 +2,12 @@ package dev.ledgerline.core.log;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.store.CheckedDelete;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** The objects whose names tell how far cleanup has got. Thread-safe. */
@@ -45,7 +47,12 @@ final class Floors {
                     name + " was left by an earlier table, so cleanup waits for its next floor.");
         }
         own = name;
-        store.delete(store.list(FOLDER, name, 1000));
+        List<Store.Dated> lower = store.list(FOLDER, name, 1000).stream()
+                .map(store::find)
+                .filter(Objects::nonNull)
+                .toList();
+        // An earlier copy of this log, put back by hand, lacks the new floor and needs its own.
+        CheckedDelete.run(store, lower, () -> store.size(name) >= 0);
     }
 
     /** One that cannot be read still counts, since its name says all. */

@@ -94,7 +94,7 @@ final class FolderStore implements Store {
         return listed == null
                 ? null
                 : listed.stream()
-                        .map(object -> new Dated(object.name().substring(prefix.length()), object.storedMillis()))
+                        .map(object -> object.renamed(object.name().substring(prefix.length())))
                         .toList();
     }
 
@@ -106,6 +106,19 @@ final class FolderStore implements Store {
     @Override
     public boolean delete(List<String> names) {
         return parent.delete(names.stream().map(name -> prefix + name).toList());
+    }
+
+    @Override
+    public Deletion prepareDelete(List<Dated> objects) {
+        return parent.prepareDelete(objects.stream()
+                .map(object -> object.renamed(prefix + object.name()))
+                .toList());
+    }
+
+    @Override
+    public @Nullable Dated find(String name) {
+        Dated found = parent.find(prefix + name);
+        return found == null ? null : found.renamed(name);
     }
 
     @Override

@@ -80,6 +80,16 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public Deletion prepareDelete(List<Dated> objects) {
+        return inner.prepareDelete(objects);
+    }
+
+    @Override
+    public @Nullable Dated find(String name) {
+        return inner.find(name);
+    }
+
+    @Override
     public OptionalLong storedMillis(String name) {
         return inner.storedMillis(name);
     }

@@ -122,6 +122,19 @@ public final class ScheduledStore extends ForwardingStore {
     }
 
     @Override
+    public Deletion prepareDelete(List<Dated> objects) {
+        String first = objects.isEmpty() ? "" : objects.get(0).name();
+        Deletion prepared = once(first, 0, () -> inner.prepareDelete(objects));
+        return new Deletion(() -> once(first, 0, () -> prepared.run()), prepared::close);
+    }
+
+    @Override
+    public @Nullable Dated find(String name) {
+        return hedged(name, Kind.READ, 0, () -> Optional.ofNullable(inner.find(name)))
+                .orElse(null);
+    }
+
+    @Override
     public OptionalLong clockMillis(String prefix) {
         return hedged(prefix, Kind.LIST, 0, () -> inner.clockMillis(prefix));
     }

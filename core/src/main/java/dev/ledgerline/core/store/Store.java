@@ -98,6 +98,14 @@ public interface Store {
     boolean delete(List<String> names);
 
     /**
+     * Fixes which objects a delete means, so that it spares later ones of their names, as far as this store can tell them
+     * apart. For {@link CheckedDelete}.
+     */
+    default Deletion prepareDelete(List<Dated> objects) {
+        return Deletion.of(() -> delete(objects.stream().map(Dated::name).toList()));
+    }
+
+    /**
      * What the store's own clock shows, up to a second behind, or empty if it does not tell. Costs a request.
      *
      * @param prefix where to ask, since access may be limited to some folder: empty, or with a closing slash
@@ -114,8 +122,31 @@ public interface Store {
     /** With its request's head, content up to this size leaves in one write to the socket, also with TLS. More may take another way. */
     int ONE_WRITE_BYTES = 12 << 10;
 
-    /** A listed object, and what {@link #storedMillis} would say of it. */
-    record Dated(String name, OptionalLong storedMillis) {}
+    /**
+     * An object as it was found.
+     *
+     * @param storedMillis what {@link #storedMillis} would say of it
+     * @param tag its ETag, in a store that has them
+     */
+    record Dated(
+            String name,
+            OptionalLong storedMillis,
+            @Nullable String tag) {
+        /** One of which nothing else is known. */
+        public static Dated named(String name) {
+            return new Dated(name, OptionalLong.empty(), null);
+        }
+
+        Dated renamed(String other) {
+            return new Dated(other, storedMillis, tag);
+        }
+    }
+
+    /** Null if there is no such object. Never answered from a cache. */
+    default @Nullable Dated find(String name) {
+        OptionalLong storedMillis = storedMillis(name);
+        return storedMillis.isPresent() || size(name) >= 0 ? new Dated(name, storedMillis, null) : null;
+    }
 
     /** Like {@link #list}, with dates. Null if this store's listings tell none. */
     default @Nullable List<Dated> listDated(String prefix, String startAfter, int limit) {

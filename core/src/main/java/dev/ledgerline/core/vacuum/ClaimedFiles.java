@@ -9,11 +9,12 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Store.Dated;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -57,8 +58,18 @@ final class ClaimedFiles {
                 : Long.MAX_VALUE;
     }
 
-    /** Some paths in order, with their rows. One that lies behind a symbolic link has no finding. */
-    record Batch(Map<String, Integer> rows, Map<String, Finding> findings) {
+    /**
+     * Some paths in order, with their rows. One that lies behind a symbolic link has no finding.
+     *
+     * @param stored the objects that the findings are about
+     */
+    record Batch(Map<String, Integer> rows, Map<String, Finding> findings, List<Dated> stored) {
+        List<Dated> dead() {
+            return stored.stream()
+                    .filter(file -> findings.get(file.name()) == Finding.DEAD)
+                    .toList();
+        }
+
         Map<String, Integer> rowsOf(Finding finding) {
             Map<String, Integer> those = new LinkedHashMap<>(rows);
             those.keySet().removeIf(path -> findings.get(path) != finding);
@@ -73,41 +84,20 @@ final class ClaimedFiles {
             for (; more && rows.size() < PATHS_AT_ONCE; more = entries.advance()) {
                 rows.put(entries.cursor().path(), entries.cursor().row());
             }
-            reader.accept(new Batch(rows, among(LinkedFolders.leaveOut(List.copyOf(rows.keySet()), dataFiles))));
+            reader.accept(judge(rows));
         }
     }
 
-    private Map<String, Finding> among(List<String> paths) {
-        Map<String, Finding> findings = new ConcurrentHashMap<>();
-        IoClass.UPKEEP.run(() -> {
-            ListedDates.of(paths.stream().filter(Vacuum::isDataFile).toList(), dataFiles)
-                    .forEach((path, date) ->
-                            findings.put(path, date.isPresent() ? storedAt(date.getAsLong()) : absent()));
-            List<String> rest =
-                    paths.stream().filter(path -> !findings.containsKey(path)).toList();
-            storage.resources().cores().forEachBlocking(rest.size(), i -> findings.put(rest.get(i), find(rest.get(i))));
-            List<String> absent = paths.stream()
-                    .filter(path -> findings.get(path) == absent() && Vacuum.isDataFile(path))
-                    .toList();
-            HiddenFiles.among(absent, dataFiles, storage.resources().cores())
-                    .forEach(path -> findings.put(path, Finding.DEAD));
-        });
-        return findings;
-    }
-
-    private Finding find(String path) {
-        if (!Vacuum.isDataFile(path)) {
-            return Finding.ABSENT;
-        }
-        OptionalLong storedMillis = dataFiles.storedMillis(path);
-        if (storedMillis.isPresent()) {
-            return storedAt(storedMillis.getAsLong());
-        }
-        return dataFiles.size(path) >= 0 ? Finding.DEAD : absent();
-    }
-
-    private Finding storedAt(long millis) {
-        return millis > latestMillis ? Finding.NEWER : Finding.DEAD;
+    private Batch judge(Map<String, Integer> rows) {
+        List<String> paths = LinkedFolders.leaveOut(List.copyOf(rows.keySet()), dataFiles);
+        List<Dated> stored = new ArrayList<>();
+        IoClass.UPKEEP.run(() -> stored.addAll(
+                StoredFiles.among(paths, dataFiles, storage.resources().cores())));
+        Map<String, Finding> findings = new HashMap<>();
+        paths.forEach(path -> findings.put(path, absent()));
+        stored.forEach(file ->
+                findings.put(file.name(), file.storedMillis().orElse(0) > latestMillis ? Finding.NEWER : Finding.DEAD));
+        return new Batch(rows, findings, stored);
     }
 
     private Finding absent() {

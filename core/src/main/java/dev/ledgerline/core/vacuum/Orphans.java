@@ -9,6 +9,7 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Store.Dated;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +41,7 @@ final class Orphans {
     }
 
     /** Hands {@code delete} the files that may go, a batch at a time. A dry run leaves the log and the notes alone. */
-    void run(boolean dryRun, Consumer<List<String>> delete) {
+    void run(boolean dryRun, Consumer<List<Dated>> delete) {
         long nowMillis = table.clock().earliestMillis();
         List<String> overdue = notes.overdue(nowMillis, "", NOTES_PER_ROUND);
         while (!overdue.isEmpty()) {
@@ -52,14 +53,13 @@ final class Orphans {
             }
             round(noted, state, dryRun, delete);
             if (!dryRun) {
-                table.current();
-                dataFiles.delete(overdue.subList(0, taken));
+                StoredFiles.delete(table, dataFiles, storedAmong(overdue.subList(0, taken)));
             }
             overdue = notes.overdue(nowMillis, overdue.get(taken - 1), NOTES_PER_ROUND);
         }
     }
 
-    private void round(Set<String> noted, TableState state, boolean dryRun, Consumer<List<String>> delete) {
+    private void round(Set<String> noted, TableState state, boolean dryRun, Consumer<List<Dated>> delete) {
         if (noted.isEmpty()) {
             return;
         }
@@ -80,16 +80,8 @@ final class Orphans {
         }
     }
 
-    private List<String> storedAmong(List<String> paths) {
-        boolean[] stored = new boolean[paths.size()];
-        storage.resources().cores().forEachBlocking(stored.length, i -> stored[i] = dataFiles.size(paths.get(i)) >= 0);
-        List<String> found = new ArrayList<>();
-        List<String> absent = new ArrayList<>();
-        for (int i = 0; i < stored.length; i++) {
-            (stored[i] ? found : absent).add(paths.get(i));
-        }
-        found.addAll(HiddenFiles.among(absent, dataFiles, storage.resources().cores()));
-        return found;
+    private List<Dated> storedAmong(List<String> paths) {
+        return StoredFiles.among(paths, dataFiles, storage.resources().cores());
     }
 
     /** A directory store removes the temporary files of dead writers from each folder that it lists. */

@@ -23,6 +23,7 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Store.Dated;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.vacuum.ClaimedFiles.Finding;
 import java.util.HashSet;
@@ -260,7 +261,7 @@ public final class Vacuum {
             Deletes deletes = new Deletes(new RoaringBitmap(), new RoaringBitmap());
             removed.forEachBatch(paths, batch -> {
                 Map<String, Integer> dead = batch.rowsOf(Finding.DEAD);
-                Set<String> inDoubt = flush(List.copyOf(dead.keySet()));
+                Set<String> inDoubt = flush(batch.dead());
                 dead.forEach((path, row) -> (inDoubt.contains(path) ? deletes.unsettled() : deletes.sent()).add(row));
                 // No delete goes out for these, since it could only hit a new file.
                 report(List.copyOf(batch.rowsOf(Finding.ABSENT).keySet()));
@@ -287,26 +288,25 @@ public final class Vacuum {
         }
 
         /** Returns the paths for which an attempt went unanswered. */
-        private Set<String> flush(List<String> paths) {
+        private Set<String> flush(List<Dated> dead) {
             Set<String> refused = ConcurrentHashMap.newKeySet();
-            Set<String> unsettled = dryRun
-                    ? Set.of()
-                    : deleteSideBySide(paths.stream().filter(Vacuum::isDataFile).toList(), refused);
-            report(paths.stream().filter(path -> !refused.contains(path)).toList());
+            Set<String> unsettled = dryRun ? Set.of() : deleteSideBySide(dead, refused);
+            report(dead.stream()
+                    .map(Dated::name)
+                    .filter(path -> !refused.contains(path))
+                    .toList());
             return unsettled;
         }
 
-        private Set<String> deleteSideBySide(List<String> names, Set<String> refused) {
+        private Set<String> deleteSideBySide(List<Dated> dead, Set<String> refused) {
             Set<String> unsettled = ConcurrentHashMap.newKeySet();
-            int batches = (names.size() + DELETES_AT_ONCE - 1) / DELETES_AT_ONCE;
+            int batches = (dead.size() + DELETES_AT_ONCE - 1) / DELETES_AT_ONCE;
             storage.resources().cores().forEachBlocking(batches, i -> {
-                List<String> batch =
-                        names.subList(i * DELETES_AT_ONCE, Math.min(names.size(), (i + 1) * DELETES_AT_ONCE));
+                List<Dated> batch = dead.subList(i * DELETES_AT_ONCE, Math.min(dead.size(), (i + 1) * DELETES_AT_ONCE));
+                List<String> paths = batch.stream().map(Dated::name).toList();
                 try {
-                    // The claim holds only in this log, and only while the catalog names it.
-                    table.current();
-                    if (!dataFiles.delete(batch)) {
-                        unsettled.addAll(batch);
+                    if (!StoredFiles.delete(table, dataFiles, batch)) {
+                        unsettled.addAll(paths);
                     }
                 } catch (LedgerlineException e) {
                     if (!(e instanceof StoreException failure
@@ -314,7 +314,7 @@ public final class Vacuum {
                             : e.code() == ErrorCode.BAD_REQUEST)) {
                         throw e;
                     }
-                    refused.addAll(batch);
+                    refused.addAll(paths);
                     refusal.set(e);
                     refusedBatches.incrementAndGet();
                 }

@@ -2,13 +2,16 @@ package dev.ledgerline.core.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.store.CheckedDelete;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreContract;
+import dev.ledgerline.core.table.HeldUpVacuum;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.BufferPoolMXBean;
@@ -19,12 +22,17 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class DirectoryStoreTest extends StoreContract {
     private Path root;
@@ -33,6 +41,45 @@ class DirectoryStoreTest extends StoreContract {
     protected Store newStore(Resources resources) {
         root = scratch.resolve("not/yet/there");
         return Stores.open(root.toString());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aVacuumThatIsHeldUpWhileTheDirectoryIsRemovedSparesTheNextTable(HeldUpVacuum vacuum) {
+        vacuum.assertSparesTheNextTable(store, () -> removeFromStore(path -> true));
+    }
+
+    @Test
+    void soItDoesIfOnlyTheFilesAreRemoved() {
+        HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(store, () -> removeFromStore(Files::isRegularFile));
+    }
+
+    @Test
+    void aCheckedDeleteSparesTheSameFileInAFolderThatReplacedItsOwn() {
+        store.create("t/file");
+        Path folder = Path.of(store.location(), "t");
+
+        CheckedDelete.run(store, List.of(store.find("t/file")), () -> {
+            assertThatCode(() -> {
+                        Path old = Files.move(folder, folder.resolveSibling("old"));
+                        Files.createLink(Files.createDirectory(folder).resolve("file"), old.resolve("file"));
+                    })
+                    .doesNotThrowAnyException();
+            return true;
+        });
+
+        assertThat(store.list("", "", 10)).containsExactly("t/file");
+    }
+
+    private void removeFromStore(Predicate<Path> which) {
+        try (Stream<Path> all = Files.walk(Path.of(store.location()))) {
+            for (Path path :
+                    all.skip(1).filter(which).sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Test

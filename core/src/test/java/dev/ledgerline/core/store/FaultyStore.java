@@ -40,6 +40,7 @@ public final class FaultyStore implements Store {
         final Map<String, OptionalLong> dates = new HashMap<>();
         volatile int powerCuts;
         volatile boolean keepsVersions;
+        volatile boolean tellsObjectsApart;
         volatile Supplier<OptionalLong> clock = OptionalLong::empty;
 
         Disk(MemoryStore objects) {
@@ -258,28 +259,49 @@ public final class FaultyStore implements Store {
 
     @Override
     public boolean delete(List<String> names) {
+        return deleteIf(names, name -> true);
+    }
+
+    /** From now on a prepared delete spares the next object of its name. MinIO's does not, so by default neither does this. */
+    public void tellObjectsApart() {
+        disk.tellsObjectsApart = true;
+    }
+
+    @Override
+    public Deletion prepareDelete(List<Dated> objects) {
+        List<String> names = objects.stream().map(Dated::name).toList();
+        Map<String, Object> meant = new HashMap<>();
+        names.forEach(name -> meant.put(name, disk.objects.identityOf(name)));
+        return Deletion.of(() ->
+                deleteIf(names, name -> !disk.tellsObjectsApart || meant.get(name) == disk.objects.identityOf(name)));
+    }
+
+    private boolean deleteIf(List<String> names, Predicate<String> isMeant) {
         boolean settled = true;
         for (String name : names) {
-            while (!tryDelete(name)) {
+            while (!tryDelete(name, isMeant)) {
                 settled = false;
             }
         }
         return settled;
     }
 
-    private boolean tryDelete(String name) {
+    private boolean tryDelete(String name, Predicate<String> isMeant) {
         try {
-            step(Kind.DELETE, name, () -> remove(name));
+            step(Kind.DELETE, name, () -> remove(name, isMeant));
             return true;
         } catch (LateWrite late) {
             synchronized (disk) {
-                disk.lateWrites.add(() -> remove(name));
+                disk.lateWrites.add(() -> remove(name, isMeant));
             }
             return false;
         }
     }
 
-    private boolean remove(String name) {
+    private boolean remove(String name, Predicate<String> isMeant) {
+        if (!isMeant.test(name)) {
+            return false;
+        }
         disk.objects.delete(List.of(name));
         return disk.unsynced.remove(name);
     }

@@ -2,10 +2,10 @@ package dev.ledgerline.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.core.vacuum.ListedDates;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class ListedDatesTest {
         public List<Dated> listDated(String prefix, String startAfter, int limit) {
             pages++;
             return list(prefix, startAfter, limit).stream()
-                    .map(name -> new Dated(name, OptionalLong.of(name.hashCode())))
+                    .map(name -> new Dated(name, OptionalLong.of(name.hashCode()), null))
                     .toList();
         }
     };
@@ -28,9 +28,10 @@ class ListedDatesTest {
         List<String> paths = paths(5000, 1);
         paths.stream().filter(path -> !path.endsWith("7")).forEach(this::create);
 
-        Map<String, OptionalLong> dates = ListedDates.of(paths, store);
+        Map<String, Optional<Store.Dated>> dates = ListedDates.of(paths, store);
 
-        assertThat(dates).hasSameSizeAs(paths).allSatisfy((path, date) -> assertThat(date)
+        assertThat(dates).hasSameSizeAs(paths).allSatisfy((path, date) -> assertThat(
+                        date.map(Store.Dated::storedMillis).orElse(OptionalLong.empty()))
                 .isEqualTo(path.endsWith("7") ? OptionalLong.empty() : OptionalLong.of(path.hashCode())));
         assertThat(pages).isEqualTo(5);
     }
@@ -39,7 +40,7 @@ class ListedDatesTest {
     void aFolderIsNotListedThroughForAFewScatteredFiles() {
         paths(5000, 1).forEach(this::create);
 
-        Map<String, OptionalLong> dates = ListedDates.of(paths(5000, 200), store);
+        Map<String, Optional<Store.Dated>> dates = ListedDates.of(paths(5000, 200), store);
 
         assertThat(pages).isEqualTo(1);
         assertThat(dates).hasSize(5).allSatisfy((path, date) -> assertThat(date).isPresent());

@@ -74,6 +74,11 @@ public final class MemoryStore implements Store {
         return "memory";
     }
 
+    /** The same for as long as the object exists, and another for the next of its name. Null if there is none. */
+    Object identityOf(String name) {
+        return objects.get(name);
+    }
+
     /** Every name, in order. */
     public List<String> names() {
         return List.copyOf(objects.keySet());

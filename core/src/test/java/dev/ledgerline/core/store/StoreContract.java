@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +50,22 @@ public abstract class StoreContract {
     @AfterEach
     protected void close() {
         resources.close();
+    }
+
+    @Test
+    void aCheckedDeleteTakesItsObjectsOnlyIfTheCheckPasses() {
+        List<String> names =
+                IntStream.range(10, 50).mapToObj(i -> "d/" + i + "/file").toList();
+        names.forEach(name -> store.create(name, ByteBuffer.allocate(1)));
+        List<Store.Dated> meant = names.stream().skip(1).map(store::find).toList();
+
+        CheckedDelete.run(store, meant, () -> false);
+        assertThat(store.list("d/", "", 100)).isEqualTo(names);
+
+        store.delete(names.subList(5, 7));
+        assertThat(store.find(names.get(5))).isNull();
+        assertThat(CheckedDelete.run(store, meant, () -> true)).isTrue();
+        assertThat(store.list("d/", "", 100)).containsExactly(names.get(0));
     }
 
     @Test

@@ -1,12 +1,13 @@
-package dev.ledgerline.core.vacuum;
+package dev.ledgerline.core.store;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.store.Names;
-import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.store.Store.Dated;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,9 +26,20 @@ public final class ListedDates {
 
     private ListedDates() {}
 
-    /** For each path that a listing settled, its date, or no date if it is absent. The caller asks for the others. */
-    public static Map<String, OptionalLong> of(List<String> paths, Store files) {
-        Map<String, OptionalLong> dates = new HashMap<>();
+    /** Those of {@code paths} that exist, in their order. Asks side by side for each that no listing settles. */
+    public static List<Dated> findAll(List<String> paths, Store files, Cores cores) {
+        Map<String, Optional<Dated>> found = new ConcurrentHashMap<>(of(paths, files));
+        List<String> rest =
+                paths.stream().filter(path -> !found.containsKey(path)).toList();
+        cores.forEachBlocking(rest.size(), i -> found.put(rest.get(i), Optional.ofNullable(files.find(rest.get(i)))));
+        return paths.stream()
+                .flatMap(path -> found.getOrDefault(path, Optional.empty()).stream())
+                .toList();
+    }
+
+    /** For each path that a listing settled, its object, or none if it is absent. */
+    public static Map<String, Optional<Dated>> of(List<String> paths, Store files) {
+        Map<String, Optional<Dated>> dates = new HashMap<>();
         paths.stream()
                 .filter(Names::isValid)
                 .sorted(Names.ORDER)
@@ -36,16 +48,16 @@ public final class ListedDates {
         return dates;
     }
 
-    private static void addFolder(String folder, List<String> sorted, Store files, Map<String, OptionalLong> dates) {
+    private static void addFolder(String folder, List<String> sorted, Store files, Map<String, Optional<Dated>> dates) {
         int next = 0;
         while (sorted.size() - next >= WORTH_A_PAGE) {
-            List<Store.Dated> page = pageFrom(sorted.get(next), folder, files);
+            List<Dated> page = pageFrom(sorted.get(next), folder, files);
             if (page == null
                     || page.stream().anyMatch(file -> file.storedMillis().isEmpty())) {
                 return;
             }
-            Map<String, OptionalLong> listed = new HashMap<>();
-            page.forEach(file -> listed.put(file.name(), file.storedMillis()));
+            Map<String, Optional<Dated>> listed = new HashMap<>();
+            page.forEach(file -> listed.put(file.name(), Optional.of(file)));
             int first = next;
             while (next < sorted.size()
                     && (page.size() < PAGE
@@ -54,7 +66,7 @@ public final class ListedDates {
                                             page.get(page.size() - 1).name())
                                     <= 0)) {
                 String path = sorted.get(next++);
-                dates.put(path, listed.getOrDefault(path, OptionalLong.empty()));
+                dates.put(path, listed.getOrDefault(path, Optional.empty()));
             }
             if (next - first < WORTH_A_PAGE) {
                 return;
@@ -62,7 +74,7 @@ public final class ListedDates {
         }
     }
 
-    private static @Nullable List<Store.Dated> pageFrom(String path, String folder, Store files) {
+    private static @Nullable List<Dated> pageFrom(String path, String folder, Store files) {
         String justBefore = path.substring(0, path.offsetByCodePoints(path.length(), -1));
         try {
             return files.listDated(folder, justBefore.equals(folder) ? "" : justBefore, PAGE);
