@@ -39,7 +39,7 @@ Nothing ties a list to its read, so a guard can only suspect. What changed, and 
 
 | Was lost or doubled | Now | The harmless twin that is refused |
 | --- | --- | --- |
-| An old list, after the table was read again | A repeated read ends the old one only after a write or a refusal | A job that polls, and then overwrites from the newest list. Its retry passes |
+| An old list, after the table was read again | A repeated read ends the old one only after a refusal | A job that polls, and then overwrites from the newest list. Its retry passes |
 | The application's own append, by an overwrite | Its inserts count until it repeats the read | Collect, insert, overwrite with other rows |
 | Its own update, delete or merge, by an overwrite | The same, unless it has deleted all that the overwrite replaces | Collect, update, overwrite with other rows |
 | An append, by `NOT IN` over a list | The check of rewritten files, as for a checkpoint | A list from elsewhere that matches an appended row |
@@ -49,20 +49,28 @@ Nothing ties a list to its read, so a guard can only suspect. What changed, and 
 One spelling remains: `NOT IN` with literals, on a column that the program has collected (a4). To judge all literals by their effect would refuse
 `SELECT` and then `DELETE … WHERE customer = 5` whenever that customer has a new row. To judge none loses a4's row. It only ever leads to a `conflict`.
 
-Three cases stay unguarded without a `readVersion`, since each has the calls of an ordinary job:
+Three cases were at first left unguarded, since each has the calls of an ordinary job. PySpark programs on 307fced9 lost or doubled a row in all three.
+A loud refusal of the twin is the lesser harm:
 
-| Unguarded | The job that a guard would stop |
-| --- | --- |
-| A list that is kept past a write and a repeated read | Any loop that reads and overwrites |
-| A `MERGE` of collected rows over the application's own update or delete | One that claims rows by an `UPDATE` and merges its results, or deletes keys and inserts their successors |
-| An append of an absent key beside a plain append. `serializable` guards it against other writers | One that reads a watermark and appends beside appenders |
+| Was lost or doubled | Now | The harmless twin |
+| --- | --- | --- |
+| Another's write, by a list that is kept past a write and a repeated read | A write no longer ends a read | A loop is refused once in each round that another's write has preceded. Its retry passes, and beside other writers it needed one anyway. A lone loop is never refused |
+| The application's own update or delete, by a `MERGE` | Its changes count until it repeats the read, unless they took rows from the program too | Claim rows by `UPDATE`, then merge the results. It must read in between, or say `none` |
+| An absent key, beside a plain append | This is rule 2, so `serializable` is the remedy. That had three holes: an append while the statement ran, any but the first append after the read, and the application's own insert | None by default |
+
+Keeping old reads would have refused every round of a loop that collects new rows and marks or deletes them, since it rewrites files that its first read lacked.
+So appends do not count against a read that was used and repeated, if the statement's condition equates keys and its source does not read the target.
+
+Comparing the frame's values with the rows that came between two reads was thought through and dropped. A stale counter plus one equals the other writer's value, and would pass for fresh.
+
+What the application itself wrote from its own rows, or has read since, never counts. The result is then that of the program run alone, and a guard would stop every lone loop.
 
 The job that claims rows was at first refused once anyone had appended, since its own `UPDATE` might have moved the appended rows. The check now asks which files such commits removed.
 
 ## How a statement states things
 
 Spark 4.1 parses `WITH (…)` on `INSERT` alone, and `mergeInto` has no options. So there are session settings too. That for the version names its table, since a
-number that reached another table would lift its guards. A misspelt setting is refused, for the same reason. A stated version covers the files that the statement reads
+number that reached another table would lift its guards. A misspelt setting is refused for the same reason, and so is one whose table no catalog of the session has. A stated version covers the files that the statement reads
 or replaces, not the whole table, so that an old partition can be backfilled beside appenders.
 
 ## The matrix
@@ -103,6 +111,7 @@ a1 is two transactions, and gets `conflict` if it states its `readVersion`. In b
 | Those that matched an appended row from a checkpoint, and the twins of `TwinJobsTest` but the first | Expect `conflict`, and then the old result with `readVersion = none` |
 | The expected failures | Pass, in `StaleRowsTest`, `RoundaboutAbsenceTest` and `AppendedMatchesTest`. The copy in files states its version, and the upsert of the rows between two versions says `none` |
 | An append after `explain()` and another's merge | Replaced: a read guards the next append only, and not against appends or deletes |
+| A loop of overwrites beside an appender, and a job that claims rows | The first retries, in `KeptListsTest`, and the second reads again |
 | Two overwrites after a collect and the job's own insert | One reads again first, and one no longer collects |
 
 ## Costs

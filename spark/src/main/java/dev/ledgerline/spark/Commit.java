@@ -86,6 +86,9 @@ record Commit(
     private CommitResult send(Change change, CommitOptions options) {
         Actions actions = Actions.handle(change.toBytes());
         TableMemory memory = Provenance.memory(table);
+        boolean tookRowsFromProgram = options.app() == null
+                && RunningStatement.find().isPresent()
+                && !RunningStatement.untraced(table).isEmpty();
         Lock turn = memory.turnToCommit(effect.passesOwn());
         turn.lock();
         try {
@@ -95,7 +98,7 @@ record Commit(
                             effect.after(memory, table).stateIn(options));
             // A stream runs beside the program, like another writer.
             if (options.app() == null) {
-                memory.committed(result.version(), effect.inserts(), change.removeCount() > 0);
+                memory.committed(result.version(), effect.inserts(), change.removeCount() > 0, tookRowsFromProgram);
             }
             return result;
         } finally {

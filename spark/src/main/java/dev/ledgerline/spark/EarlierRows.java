@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -86,23 +87,65 @@ final class EarlierRows {
     }
 
     /**
-     * For a plain append, whose keys the program may have found absent. A read guards only the next one, so that a job
-     * which once looked at the table can go on appending.
-     *
-     * @param appendsCount whether others' plain appends stop it too
+     * For a plain append, whose keys the program may have found absent. Others' appends count as coming afterwards. A
+     * read guards only the next one, so that a job which once looked at the table can go on appending.
      */
-    void requireNoInserts(boolean appendsCount) {
-        for (TableMemory.Held held : latest) {
-            if (held.isAppendedAfter) {
-                continue;
-            }
-            if (appendsCount) {
-                require(held, held.completeUntil, commit -> !isOwn(commit) && commit.added() > 0);
-            } else {
+    void requireNoMerges() {
+        for (TableMemory.Held held : looks) {
+            if (!held.isAppendedAfter) {
                 require(held, commit -> !isOwn(commit) && Changes.isInsertAfterReading(commit));
             }
         }
-        latest.forEach(held -> held.isAppendedAfter = true);
+        looks.forEach(held -> held.isAppendedAfter = true);
+    }
+
+    /**
+     * For a serializable append, which any insert since the read stops.
+     *
+     * @return what the coordinator has left to check: the commits that land while the statement runs
+     */
+    Optional<Read> requireNoInserts() {
+        List<TableMemory.Held> oldest = oldestOfEachKind();
+        for (TableMemory.Held held : oldest) {
+            require(
+                    held,
+                    held.completeUntil,
+                    commit -> isOwn(commit)
+                            ? isPastProgram(commit, held) && memory.isOwnInsert(commit.version())
+                            : commit.added() > 0);
+        }
+        return oldest.stream()
+                .map(held ->
+                        new Read(table.version(), table.version(), held.look().where()))
+                .reduce(Read::and);
+    }
+
+    /**
+     * For a statement that could undo what the application itself has updated or deleted since it last read those rows.
+     * Earlier statements with rows from the program do not count, so that it can merge a list in parts.
+     *
+     * @param reached the files that it rewrites, or all if it may insert a row that is gone
+     */
+    EarlierRows requireUnrevised(FileGroups reached) {
+        for (TableMemory.Held held : oldestOfEachKind()) {
+            if (!latest.contains(held)) {
+                continue;
+            }
+            Changes own = Changes.since(
+                    held.knownToProgramUntil, table, commit -> commit.removed() > 0 && isPastProgram(commit, held));
+            if (own.isEmpty()) {
+                held.knownToProgramUntil = Math.max(held.knownToProgramUntil, table.version());
+            } else if (own.mayTouch(held.look().where(), FileGroups.ALL)
+                    && Changes.withRearrangements(held.knownToProgramUntil, table, commit -> commit.removed() > 0)
+                            .mayTouch(null, reached)) {
+                throw refusal(held.look());
+            }
+        }
+        return this;
+    }
+
+    private boolean isPastProgram(CommitInfo commit, TableMemory.Held held) {
+        return latest.contains(held) && memory.isOwnPastProgram(commit.version());
     }
 
     private void require(TableMemory.Held held, Predicate<CommitInfo> noneThat) {
@@ -148,10 +191,13 @@ final class EarlierRows {
      * For a rewrite of {@code files}, which must hold no rows that came after a read.
      *
      * @param upsertFrom if it only updates and inserts, the newest version that its source holds
+     * @param goesByKeys whether it touches only rows whose keys it is given. A loop that collects new rows and marks them
+     *     reaches what its earlier reads lacked, but cannot take a row for being absent from them
      */
-    void requireUnreached(FileSelection files, @Nullable Long upsertFrom) {
+    void requireUnreached(FileSelection files, @Nullable Long upsertFrom, boolean goesByKeys) {
         for (TableMemory.Held held : oldestOfEachKind()) {
-            if (upsertFrom != null && upsertFrom <= held.look().version()) {
+            if ((upsertFrom != null && upsertFrom <= held.look().version())
+                    || (goesByKeys && held.isUsed && !latest.contains(held))) {
                 continue;
             }
             Changes unseen = unseenBy(held);
@@ -183,9 +229,13 @@ final class EarlierRows {
     }
 
     private Changes unseenBy(TableMemory.Held held) {
-        Changes changes = Changes.since(held.completeUntil, table, commit -> isUnseen(commit, held));
-        if (changes.isEmpty() && latest.contains(held)) {
-            held.completeUntil = Math.max(held.completeUntil, table.version());
+        boolean isLatest = latest.contains(held);
+        long since = Math.max(held.completeUntil, isLatest ? 0 : held.completeButForOwnUntil);
+        Changes changes = Changes.since(since, table, commit -> isUnseen(commit, held));
+        if (changes.isEmpty() && isLatest) {
+            held.completeUntil = Math.max(since, table.version());
+        } else if (changes.isEmpty()) {
+            held.completeButForOwnUntil = Math.max(since, table.version());
         }
         return changes;
     }

@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableProperties;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,7 @@ record Isolation(boolean isSerializable, @Nullable Long readVersion, boolean fol
     private static final String READ_VERSION = "readVersion";
 
     private static final String SETTINGS = "spark.ledgerline.";
+    private static final String CATALOGS = "spark.sql.catalog.";
     private static final String NONE = "none";
 
     static Isolation of(LedgerlineTable table, CaseInsensitiveStringMap options) {
@@ -77,14 +79,27 @@ record Isolation(boolean isSerializable, @Nullable Long readVersion, boolean fol
 
     /** With or without a catalog before it. Another catalog may have another table of the same name. */
     private static boolean names(String name, TableRef table, Map<String, String> settings) {
-        String[] parts = name.split("\\.", 2);
-        return name.equals(table.name())
-                || (parts.length == 2
-                        && parts[1].equals(table.name())
-                        && LedgerlineCatalog.class.getName().equals(settings.get("spark.sql.catalog." + parts[0]))
-                        && SparkSession.active().sessionState().catalogManager().catalog(parts[0])
-                                instanceof LedgerlineCatalog catalog
-                        && catalog.serves(table));
+        if (name.equals(table.name())) {
+            return true;
+        }
+        int dot = name.indexOf('.');
+        String bare = name.substring(dot + 1);
+        List<LedgerlineCatalog> catalogs = settings.entrySet().stream()
+                .filter(setting -> setting.getKey().startsWith(CATALOGS)
+                        && setting.getValue().equals(LedgerlineCatalog.class.getName()))
+                .map(setting -> setting.getKey().substring(CATALOGS.length()))
+                .filter(catalog -> dot < 0 || catalog.equals(name.substring(0, dot)))
+                .map(SparkSession.active().sessionState().catalogManager()::catalog)
+                .map(LedgerlineCatalog.class::cast)
+                .toList();
+        if (bare.equals(table.name()) && catalogs.stream().anyMatch(catalog -> catalog.serves(table))) {
+            return true;
+        }
+        if (catalogs.stream().noneMatch(catalog -> catalog.lists(bare))) {
+            throw LedgerlineException.badRequest("The setting " + SETTINGS + READ_VERSION + "." + name
+                    + " names no table, so nothing was written. RESET it, and spell the name as SHOW TABLES does.");
+        }
+        return false;
     }
 
     private static long versionOf(TableRef table, String stated) {

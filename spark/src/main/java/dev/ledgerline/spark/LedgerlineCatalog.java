@@ -64,6 +64,10 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         }
     }
 
+    boolean lists(String table) {
+        return cluster.client().tables().contains(table);
+    }
+
     @Override
     public Identifier[] listTables(String[] namespace) throws NoSuchNamespaceException {
         requireNone(namespace);

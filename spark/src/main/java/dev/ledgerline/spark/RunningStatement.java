@@ -8,7 +8,12 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.expressions.And;
+import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
+import org.apache.spark.sql.catalyst.expressions.EqualTo;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.In;
+import org.apache.spark.sql.catalyst.expressions.InSubquery;
 import org.apache.spark.sql.catalyst.expressions.Not;
 import org.apache.spark.sql.catalyst.plans.logical.DropTable;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
@@ -68,6 +73,24 @@ final class RunningStatement {
     /** Spark lists its copying of untouched rows as a clause. */
     private static boolean isCopy(MergeRows.Instruction clause) {
         return clause instanceof MergeRows.Keep keep && keep.context() instanceof MergeRows.Copy$;
+    }
+
+    /**
+     * Whether it is a rewrite that changes only rows which equal a row of its source or subquery in some column. Spark
+     * leaves a MERGE with WHEN NOT MATCHED BY SOURCE no condition.
+     */
+    static boolean touchesOnlyEqualKeys() {
+        return Trees.nodes(find().orElseThrow().normalized(), ReplaceData.class).stream()
+                .anyMatch(write -> requiresEqualKeys(write.condition()));
+    }
+
+    private static boolean requiresEqualKeys(Expression condition) {
+        if (condition instanceof And both) {
+            return requiresEqualKeys(both.left()) || requiresEqualKeys(both.right());
+        }
+        return condition instanceof InSubquery
+                || ((condition instanceof EqualTo || condition instanceof EqualNullSafe)
+                        && condition.children().forall(side -> side.references().nonEmpty()));
     }
 
     /** The columns that the condition of a rewrite tests by NOT IN with a list. */

@@ -21,7 +21,7 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * What this Spark application has seen of one table, and has committed to it.
  *
  * <p>Untraced rows may rest on any {@link Look} that came before their frame, even one that the program has repeated. A
- * look ends when it is repeated after a write has passed it or was refused for it.
+ * look ends when it is repeated after a refusal, by which the program was told to make its rows anew.
  */
 final class TableMemory {
     private static final int MOST_KEPT = 1000;
@@ -47,28 +47,37 @@ final class TableMemory {
 
         volatile long completeUntil;
 
+        /** The same for a frame that was made after the look was repeated, against which own inserts do not count. */
+        volatile long completeButForOwnUntil;
+
         /** Up to this version, the application itself has changed none of them, but by overwrites. */
         volatile long unrevisedUntil;
+
+        /** And up to this one, only by statements that took rows from the program. */
+        volatile long knownToProgramUntil;
 
         private Held(Look look) {
             this.look = look;
             this.unchangedUntil = look.version();
             this.completeUntil = look.version();
             this.unrevisedUntil = look.version();
+            this.knownToProgramUntil = look.version();
         }
 
         Look look() {
             return look;
         }
 
-        /** An RDD is as old as the last scan before it. A job that has written and asks again is in its next round. */
+        /** An RDD is as old as the last scan before it. */
         private boolean yieldsTo(Look later, boolean isRetry) {
             return later.version() > look.version()
                     && later.way() == look.way()
-                    && (look.way() == Source.Way.RDD
-                            || (isUsed && later.query() == look.query())
-                            || ((isUsed || isRefused) && later.givesAgain(look))
-                            || (isRefused && isRetry));
+                    && (look.way() == Source.Way.RDD || (isRefused && (isRetry || isRepeatedBy(later))));
+        }
+
+        /** A job that has written and asks the same again is in its next round. */
+        private boolean isRepeatedBy(Look later) {
+            return later.givesAgain(look) || (isUsed && later.query() == look.query());
         }
     }
 
@@ -80,6 +89,7 @@ final class TableMemory {
     private final ReadWriteLock commits = new ReentrantReadWriteLock();
     private final Roaring64NavigableMap ownVersions = new Roaring64NavigableMap();
     private final Roaring64NavigableMap ownInserts = new Roaring64NavigableMap();
+    private final Roaring64NavigableMap ownFromProgram = new Roaring64NavigableMap();
     private long lastOwn;
     private long lastOwnInsert;
     private long lastOwnRemoval;
@@ -111,11 +121,12 @@ final class TableMemory {
                 held.replacedAt = Long.MAX_VALUE;
                 held.repeatedAt = Long.MAX_VALUE;
                 held.isAppendedAfter = false;
+                held.isRefused = false;
             } else if (held.yieldsTo(look, isRetry)) {
                 held.replacedAt = Math.min(held.replacedAt, look.version());
             } else if (look.version() > held.look.version()
                     && look.way() == held.look.way()
-                    && look.givesAgain(held.look)) {
+                    && held.isRepeatedBy(look)) {
                 held.repeatedAt = Math.min(held.repeatedAt, look.version());
             }
         }
@@ -144,6 +155,8 @@ final class TableMemory {
                 held.unchangedUntil = Math.min(held.unchangedUntil, newest.version());
                 held.completeUntil = Math.min(held.completeUntil, newest.version());
                 held.unrevisedUntil = Math.min(held.unrevisedUntil, newest.version());
+                held.completeButForOwnUntil = Math.min(held.completeButForOwnUntil, newest.version());
+                held.knownToProgramUntil = Math.min(held.knownToProgramUntil, newest.version());
                 looks.remove(looks.size() - 1);
                 return;
             }
@@ -188,8 +201,11 @@ final class TableMemory {
         return alone ? commits.writeLock() : commits.readLock();
     }
 
-    synchronized void committed(long version, boolean inserts, boolean removes) {
+    synchronized void committed(long version, boolean inserts, boolean removes, boolean tookRowsFromProgram) {
         ownVersions.addLong(version);
+        if (tookRowsFromProgram) {
+            ownFromProgram.addLong(version);
+        }
         lastOwn = Math.max(lastOwn, version);
         if (inserts) {
             ownInserts.addLong(version);
@@ -202,6 +218,11 @@ final class TableMemory {
 
     synchronized boolean isOwn(long version) {
         return ownVersions.contains(version);
+    }
+
+    /** Whether the application made it by SQL alone, so that a list which the program holds cannot show it. */
+    synchronized boolean isOwnPastProgram(long version) {
+        return ownVersions.contains(version) && !ownFromProgram.contains(version);
     }
 
     synchronized boolean isOwnInsert(long version) {

@@ -23,18 +23,26 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
     Effect append() {
         TableRef target = table.ref();
         Read scan = RunningStatement.scanned(target).orElse(null);
-        if (scan == null) {
-            earlierRows(target).requireNoInserts(isolation.isSerializable());
-        } else {
-            earlierRows(target).requireUnchangedByOthers().letThrough();
-        }
         Read read = read().orElse(null);
+        EarlierRows earlier = earlierRows(target);
+        if (scan != null) {
+            earlier.requireUnchangedByOthers().requireUnrevised(FileGroups.ALL).letThrough();
+        } else if (isolation.isSerializable()) {
+            Read collected = earlier.requireNoInserts().orElse(null);
+            if (collected != null && read == null) {
+                return Effect.append().from(collected, true);
+            }
+            read = collected == null || read == null ? read : read.and(collected);
+        } else {
+            earlier.requireNoMerges();
+        }
         Effect append = checked(Effect.append(), read);
         if (!isolation.followsEarlierReads() || read == null || (scan != null && scan.oldest() <= read.oldest())) {
             return append;
         }
+        long oldest = read.oldest();
         boolean isOfItsBatch = RunningStatement.readByItsBatch(target)
-                .filter(batch -> batch.newest() <= read.oldest())
+                .filter(batch -> batch.newest() <= oldest)
                 .isPresent();
         return append.of(new KeptRows(scan, RunningStatement.mayRestOnAbsence(target), isOfItsBatch));
     }
@@ -67,7 +75,7 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
     Effect remove(Predicate[] predicates) {
         FileSelection files = filesOf(table.ref(), predicates);
         if (isolation.followsEarlierReads()) {
-            EarlierRows.behindListOfValuesToKeep(table.ref()).requireUnreached(files, null);
+            EarlierRows.behindListOfValuesToKeep(table.ref()).requireUnreached(files, null, false);
         }
         return checked(Effect.replacing("delete", files, PartitionFilter.of(predicates, table.layout()), false), null);
     }
@@ -82,6 +90,11 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         TableRef target = table.ref();
         Read read = read().orElse(null);
         EarlierRows earlier = earlierRows(target).requireUnchanged();
+        boolean goesByKeys = read == null && RunningStatement.touchesOnlyEqualKeys();
+        if (!goesByKeys || !operation.equals("delete")) {
+            earlier.requireUnrevised(
+                    files == null || RunningStatement.insertsUnmatchedRows() ? FileGroups.ALL : files.groups());
+        }
         if (files != null && isolation.followsEarlierReads()) {
             // A source that holds two versions can pick out the rows between them, so its upsert is not plain.
             Long upsertFrom =
@@ -89,8 +102,8 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
             if (read != null && (upsertFrom == null || read.oldest() < upsertFrom)) {
                 requireUnreached(files, read.oldest());
             }
-            earlier.requireUnreached(files, upsertFrom);
-            EarlierRows.behindListOfValuesToKeep(target).requireUnreached(files, null);
+            earlier.requireUnreached(files, upsertFrom, goesByKeys);
+            EarlierRows.behindListOfValuesToKeep(target).requireUnreached(files, null, false);
         }
         earlier.letThrough();
         return checked(

@@ -185,6 +185,7 @@ class IsolationTest extends OnSpark {
     @Test
     void aSettingForAnotherCatalogsTableLiftsNoGuard() throws Exception {
         String table = overtaken("id = 1", 4);
+        sql("CREATE TABLE " + table.replace("ledger.", "bucket.") + " (id INT)");
 
         withSetting(
                 "spark.ledgerline.readVersion." + table.replace("ledger.", "bucket."),
@@ -192,6 +193,27 @@ class IsolationTest extends OnSpark {
                 () -> sql("INSERT OVERWRITE " + table + " SELECT * FROM kept"));
 
         assertThat(ids(table)).containsExactly(1, 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%sx", "%S", "ledger.%sx", "legder.%s", "ledger.default.%s", "bucket.%s", ""})
+    void aSettingThatNamesNoTableIsRefused(String spelling) {
+        String table = newTable();
+        String setting = "spark.ledgerline.readVersion." + spelling.formatted(table.substring("ledger.".length()));
+
+        withSetting(setting, 1, () -> assertThatThrownBy(() -> sql("DELETE FROM " + table + " WHERE id = 1"))
+                .hasMessageContaining(setting + " names no table"));
+
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7);
+    }
+
+    @Test
+    void aSettingForAnotherTableIsLeftToIt() {
+        String table = newTable();
+
+        withReadVersion(newTable(), 0, () -> sql("DELETE FROM " + table + " WHERE id = 1"));
+
+        assertThat(ids(table)).containsExactly(3, 7, 7);
     }
 
     @Test

@@ -139,6 +139,7 @@ class TwinJobsTest extends OnSpark {
         String table = newTable();
         assertThat(spark.table(table).collectAsList()).hasSize(4);
         sql("UPDATE " + table + " SET part = 'running' WHERE id = 3");
+        assertThat(spark.table(table).collectAsList()).hasSize(4);
         appendOutside(table, 4, "d");
         programsList(3);
 

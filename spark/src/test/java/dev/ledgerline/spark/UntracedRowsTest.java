@@ -327,10 +327,10 @@ class UntracedRowsTest extends OnSpark {
 
     @ParameterizedTest
     @EnumSource
-    void aJobThatReadsAgainInEachRoundIsNeverRefused(Trip trip) throws Exception {
+    void aLoneJobThatReadsAgainInEachRoundIsNeverRefused(Trip trip) {
         String table = newTable();
         for (int id = 4; id < 6; id++) {
-            appendOutside(table, id, "d");
+            sql("INSERT INTO " + table + " VALUES (" + id + ", 'd')");
             overwrite(table, trip.of(spark.table(table).filter("id <> 7").distinct()));
         }
 
