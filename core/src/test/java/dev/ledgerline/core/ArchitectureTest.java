@@ -25,6 +25,7 @@ class ArchitectureTest {
             "store",
             "disk",
             "cache",
+            "keys",
             "run",
             "action",
             "sort",

@@ -19,6 +19,15 @@ public sealed interface DataType {
         return this instanceof Primitive || this instanceof Decimal;
     }
 
+    /** Whether a key column can have this type: whole numbers, strings and binary. */
+    default boolean canBeKey() {
+        return this instanceof Primitive primitive
+                && switch (primitive) {
+                    case BYTE, SHORT, INTEGER, LONG, STRING, BINARY -> true;
+                    default -> false;
+                };
+    }
+
     /** The scalar type with this name, such as {@code long} or {@code decimal(12,2)}. */
     static DataType parse(String name) {
         String spelling = name.strip().toLowerCase(Locale.ROOT);

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.action;
 
+import dev.ledgerline.api.KeyHash;
 import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.DoubleVector;
 import dev.ledgerline.core.run.Int128Vector;
@@ -46,10 +47,40 @@ public final class ActionDigest {
 
     private static long of(RowBatch rows, long kind) {
         long[] hashes = ofEntries(rows);
+        long keys = 0;
         for (StreamId stream : rows.streams()) {
-            fold(rows.vector(stream), stream.code(), hashes);
+            if (stream.role() == StreamId.Role.KEYS) {
+                keys += ofKeys(rows, stream);
+            } else {
+                fold(rows.vector(stream), stream.code(), hashes);
+            }
         }
-        return sum(hashes, kind);
+        return sum(hashes, kind) + keys;
+    }
+
+    /** What a row's keys in one column add to the digest. They are a term of their own, since stored rows are read without them. */
+    public static long ofKeys(RowBatch rows, int row, int leaf, long sumOfHashes) {
+        return mix(mix(mix(bits(rows.paths(), row)) + leaf) + sumOfHashes);
+    }
+
+    private static long ofKeys(RowBatch rows, StreamId stream) {
+        BytesVector keys = rows.bytes(stream);
+        long digest = 0;
+        for (int row = 0; row < keys.size(); row++) {
+            if (keys.isPresent(row)) {
+                digest +=
+                        ofKeys(rows, row, stream.column(), sumOfHashes(keys.data(), keys.start(row), keys.length(row)));
+            }
+        }
+        return digest;
+    }
+
+    public static long sumOfHashes(byte[] hashes, int offset, int length) {
+        long sum = 0;
+        for (int at = offset; at < offset + length; at += KeyHash.BYTES) {
+            sum += mix(KeyHash.get(hashes, at) + 1);
+        }
+        return sum;
     }
 
     private static long[] ofEntries(RowBatch rows) {

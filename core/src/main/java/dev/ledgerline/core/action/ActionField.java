@@ -15,6 +15,7 @@ enum ActionField {
     DATA_CHANGE("dataChange"),
     PARTITION_VALUES("partitionValues"),
     STATS("stats"),
+    KEYS("keys"),
     ROOT("root"),
     DELETION_VECTOR("deletionVector");
 

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.StreamId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ public final class ActionParser {
     private final ActionRows adds = new ActionRows();
     private final ActionRows removes = new ActionRows();
     private final StatsParser stats;
+    private final KeysParser keys;
     private final PartitionParser partitions;
 
     // The action being read.
@@ -39,6 +41,9 @@ public final class ActionParser {
         Slots slots = new Slots(schema, adds.batch());
         stats = new StatsParser(schema, slots);
         partitions = new PartitionParser(schema, slots);
+        keys = new KeysParser(schema, Integer.MAX_VALUE, (leaf, hashes, length) -> adds.batch()
+                .bytes(StreamId.keys(leaf))
+                .set(slots.row(), hashes, 0, length));
     }
 
     public ActionRows adds() {
@@ -60,26 +65,35 @@ public final class ActionParser {
         }
         int first = startsWithByteOrderMark(text, start, end) ? start + BYTE_ORDER_MARK.length : start;
         try (JsonParser json = Tokens.JSON.createParser(text, first, end - first)) {
-            // The JSON parser would let an overlong form through as another character.
-            if (!ByteSearch.isUtf8(text, first, end)) {
-                throw badRequest("the text is not UTF-8. Save the actions as UTF-8.");
-            }
+            requireUtf8(text, first, end);
             if (json.nextToken() != null) {
                 parseEnvelope(json, line);
             }
-        } catch (LedgerlineException e) {
-            throw refusal(e.code(), line, e.detail());
-        } catch (StreamConstraintsException e) {
-            String limit = e.getOriginalMessage().replaceFirst(", from `.*`", "");
-            throw refusal(ErrorCode.TOO_LARGE, line, "the JSON is past a limit. " + limit + ".");
-        } catch (JsonEOFException e) {
-            throw refusal(ErrorCode.BAD_REQUEST, line, "the JSON is cut off. " + ONE_PER_LINE);
-        } catch (JsonProcessingException e) {
-            String fault = e.getOriginalMessage().replaceFirst(" \\((start marker|for \\w+ starting) at .*", "");
-            throw refusal(ErrorCode.BAD_REQUEST, line, "the JSON is malformed. " + fault + ". " + ONE_PER_LINE);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (IOException | LedgerlineException e) {
+            throw refusal(line, e);
         }
+    }
+
+    /** The JSON parser would let an overlong form through as another character. */
+    static void requireUtf8(byte[] text, int start, int end) {
+        if (!ByteSearch.isUtf8(text, start, end)) {
+            throw badRequest("the text is not UTF-8. Save the actions as UTF-8.");
+        }
+    }
+
+    static RuntimeException refusal(long line, Exception failure) {
+        if (failure instanceof LedgerlineException e) {
+            return refusal(e.code(), line, e.detail());
+        } else if (failure instanceof StreamConstraintsException e) {
+            String limit = e.getOriginalMessage().replaceFirst(", from `.*`", "");
+            return refusal(ErrorCode.TOO_LARGE, line, "the JSON is past a limit. " + limit + ".");
+        } else if (failure instanceof JsonEOFException) {
+            return refusal(ErrorCode.BAD_REQUEST, line, "the JSON is cut off. " + ONE_PER_LINE);
+        } else if (failure instanceof JsonProcessingException e) {
+            String fault = e.getOriginalMessage().replaceFirst(" \\((start marker|for \\w+ starting) at .*", "");
+            return refusal(ErrorCode.BAD_REQUEST, line, "the JSON is malformed. " + fault + ". " + ONE_PER_LINE);
+        }
+        return new UncheckedIOException((IOException) failure);
     }
 
     /** A failure of the request's body at one of its lines. */
@@ -184,6 +198,11 @@ public final class ActionParser {
             case SIZE -> size = Tokens.requireCount(json, field.jsonName);
             case MODIFICATION_TIME -> modificationTime = Tokens.requireCount(json, field.jsonName);
             case PARTITION_VALUES -> partitions.parse(json);
+            case KEYS -> {
+                while (keys.accept(json)) {
+                    json.nextToken();
+                }
+            }
             default -> stats.parse(json);
         }
     }

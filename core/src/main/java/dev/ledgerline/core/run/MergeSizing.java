@@ -63,7 +63,7 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
         return isSparse ? Math.max(FEWEST_SPARSE_PART_ROWS, liveRows / workers / SPARSE_PARTS_PER_WORKER) : liveRows;
     }
 
-    private static long allowance(long shareBytes) {
+    static long allowance(long shareBytes) {
         return shareBytes * 3 / 4;
     }
 

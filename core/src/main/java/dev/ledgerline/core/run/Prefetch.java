@@ -96,7 +96,7 @@ public final class Prefetch {
 
     private static void visitFirst(Run run, int number, Extents.Stretches out) {
         if (Runs.isSmall(run.ref()) && !run.object(number).isKept()) {
-            out.accept(0, run.ref().bytes());
+            out.accept(0, run.ref().entryBytes());
         } else {
             run.visitFooter(number, out);
         }

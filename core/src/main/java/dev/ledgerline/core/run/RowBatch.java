@@ -2,6 +2,7 @@ package dev.ledgerline.core.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ledgerline.api.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -66,6 +67,15 @@ public final class RowBatch {
         } else {
             partitionValues.set(row, text, offset, length);
         }
+    }
+
+    /** Gives a row all its keys in one column, as the first {@code count} of these {@link KeyHash} values. */
+    public void setKeys(int row, int leaf, long[] hashes, int count) {
+        byte[] packed = new byte[KeyHash.BYTES * count];
+        for (int i = 0; i < count; i++) {
+            KeyHash.put(hashes[i], packed, KeyHash.BYTES * i);
+        }
+        bytes(StreamId.keys(leaf)).set(row, packed);
     }
 
     /** Adds all the rows of another batch. */

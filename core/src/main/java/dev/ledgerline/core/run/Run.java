@@ -1,5 +1,7 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.keys.KeyIndex;
+import dev.ledgerline.core.keys.RunKeys;
 import dev.ledgerline.core.runtime.Cores;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +18,7 @@ public final class Run {
 
     private final RunRef ref;
     private final IntFunction<RunObject> opener;
+    private final RunKeys keyIndexes;
     /** The manifest and then the parts, opened on first use. They are immutable, so a race does no harm. */
     private final @Nullable RunObject[] objects;
     /** About a hundred bytes a part, and on the way to every row. */
@@ -24,11 +27,12 @@ public final class Run {
     final @Nullable Staging staging;
     final @Nullable RecentEntries recent;
 
-    Run(RunRef ref, IntFunction<RunObject> opener) {
-        this(ref, opener, null);
+    Run(RunRef ref, IntFunction<RunObject> opener, RunKeys keys) {
+        this(ref, opener, keys, null);
     }
 
-    Run(RunRef ref, IntFunction<RunObject> opener, @Nullable RecentEntries recent) {
+    Run(RunRef ref, IntFunction<RunObject> opener, RunKeys keys, @Nullable RecentEntries recent) {
+        this.keyIndexes = keys;
         this.recent = recent;
         this.ref = ref;
         this.opener = opener;
@@ -39,6 +43,7 @@ public final class Run {
     private Run(Run same, Staging staging) {
         this.ref = same.ref;
         this.opener = same.opener;
+        this.keyIndexes = same.keyIndexes;
         this.objects = same.objects;
         this.manifest = same.manifest;
         this.staging = staging;
@@ -119,6 +124,16 @@ public final class Run {
                         .section(parts, section, in -> Bounds.readFrom(in, stream.kind(), partCount()));
     }
 
+    /** The index from the values of key columns to rows. */
+    public RunKeys keys() {
+        return keyIndexes;
+    }
+
+    /** That of the leaf with this ordinal. */
+    public KeyIndex keys(int leaf) {
+        return keyIndexes.column(leaf);
+    }
+
     /** A cursor before the first row. */
     public EntryCursor entries() {
         return entries(READ_AHEAD_BYTES);
@@ -175,6 +190,7 @@ public final class Run {
      */
     public void verify() {
         verifier().verify();
+        keyIndexes.verify();
     }
 
     /**
@@ -184,12 +200,16 @@ public final class Run {
      */
     public void verifyChecksums(Runnable pause) {
         verifier().verifyChecksums(0, 1, pause);
+        keyIndexes.verifyChecksums(object -> true, pause);
     }
 
     /** The same on every core. */
     public void verifyChecksums(Cores cores) {
         int readers = Math.min(cores.count(), partCount());
         cores.forEachBlocking(readers, first -> verifier().verifyChecksums(first, readers, () -> {}));
+        int keyReaders = Math.min(cores.count(), ref.keyObjects());
+        cores.forEachBlocking(
+                keyReaders, first -> keyIndexes.verifyChecksums(object -> object % keyReaders == first, () -> {}));
     }
 
     /** Like {@link #verifyChecksums(Runnable)}, for one part. */
@@ -198,7 +218,7 @@ public final class Run {
     }
 
     private RunVerifier verifier() {
-        return new RunVerifier(new Run(ref, part -> opener.apply(part).uncached()));
+        return new RunVerifier(new Run(ref, part -> opener.apply(part).uncached(), keyIndexes));
     }
 
     boolean hasManifest() {

@@ -1,6 +1,8 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.keys.KeyObjects;
+import dev.ledgerline.core.keys.RunKeys;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import java.util.StringJoiner;
@@ -28,11 +30,12 @@ public final class RunDump {
         } else {
             part(run);
         }
+        run.keys().describe(lines);
         rows(run);
     }
 
     /**
-     * Prints a part or a manifest, and needs no other object. What was printed before damage is met stays printed.
+     * Prints a part, a manifest or an object of keys, and needs no other object. What was printed before damage is met stays printed.
      *
      * @param name a name for which {@link RunId#ofObject} is not null
      */
@@ -40,6 +43,13 @@ public final class RunDump {
         RunId id = RunId.ofObject(name);
         // A claim's objects have second copies.
         String suffix = name.substring(name.lastIndexOf('.') + 1).replaceFirst("-copy$", "");
+        if (id != null && suffix.matches(KeyObjects.SUFFIX + "\\d{1,7}")) {
+            RunKeys.describe(
+                    id.keyObjects(store, any -> name),
+                    Integer.parseInt(suffix.substring(KeyObjects.SUFFIX.length())),
+                    lines);
+            return;
+        }
         boolean isManifest = suffix.equals(Layout.MANIFEST_SUFFIX);
         if (id == null || !(isManifest || suffix.matches("\\d{1,7}"))) {
             throw LedgerlineException.badRequest(name + " is not the name of a run's part or manifest.");
@@ -49,8 +59,9 @@ public final class RunDump {
         int part = isManifest ? Layout.MANIFEST : Integer.parseInt(suffix);
         RunObject object = StoredObject.named(name, id, part, store);
         Footer footer = object.readFooter(size - length, length);
-        RunRef ref = new RunRef(id, footer.rows(), isManifest ? footer.zones() : 1, size, size - length, length, null);
-        Run alone = new Run(ref, any -> object);
+        RunRef ref =
+                new RunRef(id, footer.rows(), isManifest ? footer.zones() : 1, size, size - length, length, null, null);
+        Run alone = new Run(ref, any -> object, ref.openKeys(id.keyObjects(store), null));
         lines.accept((isManifest ? "manifest" : "part " + part) + " of run " + id + ": " + footer.rows() + " rows, "
                 + size + " bytes, format " + footer.version());
         if (isManifest) {

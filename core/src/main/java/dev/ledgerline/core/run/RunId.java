@@ -1,7 +1,10 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.keys.KeyObjects;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.Store;
 import java.util.HexFormat;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,15 @@ public record RunId(long bornSlot, long high, long low) {
     /** The name of one of this run's objects; {@code suffix} comes without its dot. */
     public String objectName(String suffix) {
         return FOLDER + padded(bornSlot / SLOTS_PER_FOLDER, 8) + "/" + this + "." + suffix;
+    }
+
+    /** Where its key index lies: in a store, or without one inline. */
+    KeyObjects keyObjects(@Nullable Store store) {
+        return keyObjects(store, suffix -> objectName(store == null ? "inline" : suffix));
+    }
+
+    KeyObjects keyObjects(@Nullable Store store, UnaryOperator<String> names) {
+        return new KeyObjects(store, names, high ^ low);
     }
 
     @Override

@@ -122,14 +122,21 @@ public final class RunMerger {
         return end;
     }
 
-    @SuppressWarnings("try")
     private @Nullable RunRef pass(List<MaskedRun> newestFirst, Runs target, int inlineLimitBytes) {
+        try (RunOutput output = new RunOutput(target, bornSlot, inlineLimitBytes)) {
+            writeParts(newestFirst, output);
+            MergedKeys.write(newestFirst, output, resources, use, priority == Priority.BACKGROUND);
+            return output.finish();
+        }
+    }
+
+    @SuppressWarnings("try")
+    private void writeParts(List<MaskedRun> newestFirst, RunOutput output) {
         Cores cores = resources.cores();
         boolean isBackground = priority == Priority.BACKGROUND;
         // The extra worker keeps a core busy while another waits for its part to become durable.
         MergeSizing sizing = MergeSizing.of(newestFirst, shareBytes, isBackground ? 1 : cores.count() + 1);
-        try (Reservation memory = resources.memory().reserve(use, "merging runs", sizing.totalBytes());
-                RunOutput output = new RunOutput(target, bornSlot, inlineLimitBytes)) {
+        try (Reservation memory = resources.memory().reserve(use, "merging runs", sizing.totalBytes())) {
             Runnable pause = isBackground ? cores::yieldToUrgent : () -> {};
             MergePass pass = new MergePass(
                     newestFirst,
@@ -141,7 +148,6 @@ public final class RunMerger {
                     pause);
             // Workers run for long and wait for the store, so they stay off the pool that serves plans.
             cores.forEachBlocking(sizing.workers(), worker -> pass.work());
-            return output.finish();
         }
     }
 }

@@ -1,10 +1,15 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.keys.KeyOutput;
+import dev.ledgerline.core.keys.KeyRef;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.Upload;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +30,7 @@ final class RunOutput implements AutoCloseable {
     private final BytesVector firstPaths = new BytesVector();
     private final Extents sections = new Extents(0);
     private final PartBounds bounds;
+    private final KeyOutput keys;
     private ObjectWriter.@Nullable Written lastWritten;
     private long rows;
     private long bytes;
@@ -36,7 +42,17 @@ final class RunOutput implements AutoCloseable {
         this.store = target.store();
         this.id = RunId.random(bornSlot, target.resources().platform());
         this.inlineLimitBytes = inlineLimitBytes;
+        this.keys = new KeyOutput(id.keyObjects(store), inlineLimitBytes);
         this.bounds = new PartBounds(target.resources());
+    }
+
+    KeyOutput keys() {
+        return keys;
+    }
+
+    /** Those of the parts that have finished. */
+    synchronized int rows() {
+        return (int) rows;
     }
 
     /** The part before must have all its entries. */
@@ -64,10 +80,24 @@ final class RunOutput implements AutoCloseable {
         if (parts > 0) {
             ObjectWriter.Written root = parts == 1 ? Objects.requireNonNull(lastWritten) : writeManifest();
             long total = parts == 1 ? bytes : bytes + root.bytes();
-            ref = new RunRef(id, (int) rows, parts, total, root.footerOffset, root.footerLength, root.inlineBytes);
+            byte[] inline = root.inlineBytes;
+            KeyRef index = keys.finish((int) rows, inline == null ? 0 : inlineLimitBytes - inline.length);
+            if (inline != null && index != null && index.inline() == null) {
+                storeOnlyPart(inline);
+                inline = null;
+            }
+            ref = new RunRef(id, (int) rows, parts, total, root.footerOffset, root.footerLength, inline, index);
         }
         isSettled = true;
         return ref;
+    }
+
+    /** A run is inline with its keys or not at all. */
+    private void storeOnlyPart(byte[] part) {
+        try (Upload upload = store.upload(Layout.objectName(id, 0))) {
+            upload.write(ByteBuffer.wrap(part));
+            upload.finish();
+        }
     }
 
     private ObjectWriter.Written writeManifest() {
@@ -90,13 +120,15 @@ final class RunOutput implements AutoCloseable {
     @Override
     public void close() {
         bounds.close();
-        if (isSettled || parts == 0) {
+        keys.close();
+        if (isSettled || (parts == 0 && keys.objectNames().isEmpty())) {
             return;
         }
         isSettled = true;
         try {
-            store.delete(IntStream.range(Layout.MANIFEST, parts)
-                    .mapToObj(part -> Layout.objectName(id, part))
+            store.delete(Stream.concat(
+                            IntStream.range(Layout.MANIFEST, parts).mapToObj(part -> Layout.objectName(id, part)),
+                            keys.objectNames().stream())
                     .toList());
         } catch (LedgerlineException e) {
             LOG.warn("The unfinished run {} is left for cleanup to delete: {}", id, e.detail());

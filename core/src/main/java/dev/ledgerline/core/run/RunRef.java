@@ -4,6 +4,10 @@ import static dev.ledgerline.core.run.Checks.check;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.keys.KeyObjects;
+import dev.ledgerline.core.keys.KeyRef;
+import dev.ledgerline.core.keys.RunKeys;
+import dev.ledgerline.core.memory.Cache;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** All that it takes to open a run; an inline run's bytes are part of it. Immutable, and equal by id. */
@@ -20,6 +25,9 @@ public final class RunRef {
     /** Stands where the number of parts would. */
     private static final int INLINE = 0;
 
+    /** Added to the version if a key index follows. A release that knows none takes that for a later version. */
+    private static final int HAS_KEYS = 0x80;
+
     private final RunId id;
     private final int rows;
     private final int parts;
@@ -27,6 +35,7 @@ public final class RunRef {
     private final long footerOffset;
     private final int footerLength;
     private final byte @Nullable [] inlineBytes;
+    private final @Nullable KeyRef keys;
     private volatile @Nullable Run inlineRun;
 
     /** Set once, when an inline run's paths are in that index, which then lives as long as any of its runs. */
@@ -36,7 +45,16 @@ public final class RunRef {
     int numberInIndex;
 
     /** The footer is the only part's, or else the manifest's. */
-    RunRef(RunId id, int rows, int parts, long bytes, long footerOffset, int footerLength, byte @Nullable [] inline) {
+    RunRef(
+            RunId id,
+            int rows,
+            int parts,
+            long bytes,
+            long footerOffset,
+            int footerLength,
+            byte @Nullable [] inline,
+            @Nullable KeyRef keys) {
+        this.keys = keys;
         this.id = id;
         this.rows = rows;
         this.parts = parts;
@@ -60,7 +78,25 @@ public final class RunRef {
 
     /** The size of all its objects, or of its inline bytes. */
     public long bytes() {
+        return bytes + (keys == null ? 0 : keys.bytes());
+    }
+
+    /** The same without its key index. */
+    public long entryBytes() {
         return bytes;
+    }
+
+    public boolean hasKeys() {
+        return keys != null;
+    }
+
+    /** How many of its objects hold its key index. They are the last of {@link #objectNames}. */
+    public int keyObjects() {
+        return keys == null ? 0 : keys.objects();
+    }
+
+    RunKeys openKeys(KeyObjects objects, @Nullable Cache cache) {
+        return new RunKeys(objects, keys, rows, cache);
     }
 
     public boolean isInline() {
@@ -73,17 +109,22 @@ public final class RunRef {
         for (int part = parts == 1 ? 0 : Layout.MANIFEST; part < parts && !isInline(); part++) {
             names.add(Layout.objectName(id, part));
         }
+        for (int object = 0; object < keyObjects(); object++) {
+            names.add(id.objectName(KeyObjects.SUFFIX + object));
+        }
         return names;
     }
 
     /** How much {@link #writeTo} writes. */
     public int serializedBytes() {
-        return HEADER_BYTES + (inlineBytes == null ? 0 : inlineBytes.length);
+        return HEADER_BYTES
+                + (inlineBytes == null ? 0 : inlineBytes.length)
+                + (keys == null ? 0 : keys.serializedBytes());
     }
 
     public void writeTo(DataOutput out) {
         try {
-            out.writeByte(Layout.VERSION);
+            out.writeByte(Layout.VERSION | (keys == null ? 0 : HAS_KEYS));
             out.writeLong(id.bornSlot());
             out.writeLong(id.high());
             out.writeLong(id.low());
@@ -94,6 +135,9 @@ public final class RunRef {
             out.writeInt(footerLength);
             if (inlineBytes != null) {
                 out.write(inlineBytes);
+            }
+            if (keys != null) {
+                keys.writeTo(out);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -118,7 +162,8 @@ public final class RunRef {
     }
 
     private static RunRef parse(ByteBuffer in) {
-        int version = Byte.toUnsignedInt(in.get());
+        int first = Byte.toUnsignedInt(in.get());
+        int version = first & ~HAS_KEYS;
         if (version > Layout.VERSION) {
             throw Layout.newerVersion("A run", version);
         }
@@ -140,7 +185,12 @@ public final class RunRef {
             inline = new byte[(int) bytes];
             in.get(inline);
         }
-        return new RunRef(id, rows, parts, bytes, footerOffset, footerLength, inline);
+        KeyRef keys = null;
+        if (first != version) {
+            keys = KeyRef.readFrom(in);
+            check(keys != null && (keys.inline() == null) == (inline == null), "its keys have an impossible place");
+        }
+        return new RunRef(id, rows, parts, bytes, footerOffset, footerLength, inline, keys);
     }
 
     /** The footer of the only part or of the manifest, whichever {@code root} is. */
@@ -158,7 +208,8 @@ public final class RunRef {
                 && parts == other.parts
                 && bytes == other.bytes
                 && footerOffset == other.footerOffset
-                && footerLength == other.footerLength;
+                && footerLength == other.footerLength
+                && Objects.equals(keys, other.keys);
     }
 
     Footer footerIn(RunObject root) {
@@ -171,7 +222,7 @@ public final class RunRef {
         Run run = inlineRun;
         if (run == null && inlineBytes != null) {
             InlineObject object = new InlineObject(id, inlineBytes);
-            run = new Run(this, part -> object);
+            run = new Run(this, part -> object, openKeys(id.keyObjects(null), null));
             inlineRun = run;
         }
         return run;

@@ -1,5 +1,8 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.keys.PostingSorter;
+import dev.ledgerline.core.keys.PostingWriter;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
@@ -24,6 +27,7 @@ public final class RunWriter implements AutoCloseable {
     private final RunOutput output;
     private final MemoryBudget budget;
     private final Use use;
+    private final PostingSorter keys;
     private final VectorEncoder encoder = new VectorEncoder();
 
     private @Nullable PartWriter part;
@@ -36,9 +40,10 @@ public final class RunWriter implements AutoCloseable {
     private int markedRows;
     private int nextSlice;
 
-    RunWriter(RunOutput output, MemoryBudget budget, Use use) {
+    RunWriter(RunOutput output, Resources resources, Use use) {
         this.output = output;
-        this.budget = budget;
+        this.budget = resources.memory();
+        this.keys = new PostingSorter(resources, use);
         this.use = use;
     }
 
@@ -49,6 +54,7 @@ public final class RunWriter implements AutoCloseable {
 
     /** Appends the rows {@code order[from, to)}, or {@code [from, to)} without an order. */
     public void append(RowBatch rows, int @Nullable [] order, int from, int to) {
+        appendKeys(rows, order, from, to);
         appendedRows += to - from;
         if (memory == null && appendedRows > UNRESERVED_ROWS) {
             memory = budget.reserve(use, "writing a run", Math.min(WORKING_BYTES, budget.shareBytes(use) / 8));
@@ -66,21 +72,55 @@ public final class RunWriter implements AutoCloseable {
         }
     }
 
+    /** Gives the next row that is appended some more of its keys, as hashes of five bytes. */
+    public void addKeysOfNextRow(int leaf, byte[] hashes, int length) {
+        keys.add(leaf, (int) appendedRows, hashes, 0, length);
+    }
+
+    /**
+     * Takes a column's keys for all rows, already sorted, in place of {@link RowBatch#setKeys}. Close it before {@link #finish}.
+     * Any thread may call this.
+     */
+    public PostingWriter sortedKeys(int leaf) {
+        return output.keys().writer(leaf);
+    }
+
     /** Makes the run durable, unless it stays inline. Null if there were no rows. */
     public @Nullable RunRef finish() {
         finishPart(true);
+        keys.writeTo(output.keys(), output.rows());
         return output.finish();
     }
 
     @Override
     public void close() {
-        try (output) {
+        try (output;
+                keys) {
             if (part != null) {
                 part.close();
             }
         } finally {
             if (memory != null) {
                 memory.close();
+            }
+        }
+    }
+
+    private void appendKeys(RowBatch rows, int @Nullable [] order, int from, int to) {
+        for (StreamId stream : rows.streams()) {
+            if (stream.role() == StreamId.Role.KEYS) {
+                BytesVector hashes = rows.bytes(stream);
+                for (int i = from; i < to; i++) {
+                    int row = order == null ? i : order[i];
+                    if (hashes.isPresent(row)) {
+                        keys.add(
+                                stream.column(),
+                                (int) appendedRows + i - from,
+                                hashes.data,
+                                hashes.start(row),
+                                hashes.length(row));
+                    }
+                }
             }
         }
     }
@@ -139,7 +179,11 @@ public final class RunWriter implements AutoCloseable {
                 part.writeBlock(stream, block, values, order, from + part.blockStart(block) - firstRow);
             }
         };
-        rows.streams().forEach(stream -> write.accept(stream, rows.vector(stream)));
+        for (StreamId stream : rows.streams()) {
+            if (stream.role() != StreamId.Role.KEYS) {
+                write.accept(stream, rows.vector(stream));
+            }
+        }
         if (suspects.size() > 0) {
             write.accept(StreamId.SUSPECTS, suspects);
         }

@@ -3,6 +3,7 @@ package dev.ledgerline.core.run;
 import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.keys.RunKeys;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
@@ -83,16 +84,20 @@ public final class Runs {
         IntFunction<RunObject> opener = part -> new StoredObject(ref.id(), part, store, location, resources.cache());
         long bytes = (ref.parts() + 1L) * OPEN_OBJECT_BYTES + (long) ref.parts() * RecentEntries.MOST_BYTES_PER_PART;
         if (!isCached() || bytes > resources.cache().capacityBytes() / LARGEST_SHARE_OF_CACHE) {
-            return new Run(ref, opener);
+            return new Run(ref, opener, openKeys(ref));
         }
         // Finding an object's local copy costs more than reading a page from it, so plans share the open runs.
         Key key = new Key(ref.id(), store);
         Run run = resources.cache().peek(key);
         if (run == null || !run.ref().agreesWith(ref)) {
-            run = new Run(ref, opener, new RecentEntries(ref.parts()));
+            run = new Run(ref, opener, openKeys(ref), new RecentEntries(ref.parts()));
             resources.cache().put(key, run, bytes);
         }
         return run;
+    }
+
+    private RunKeys openKeys(RunRef ref) {
+        return ref.openKeys(ref.id().keyObjects(store), resources.cache());
     }
 
     /** {@code runs} without some that hold none of {@code keys}. */
@@ -111,7 +116,7 @@ public final class Runs {
 
     /** Begins a run. If it ends within {@code inlineLimitBytes} it is not stored: its reference carries it. */
     public RunWriter writer(long bornSlot, int inlineLimitBytes, Use use) {
-        return new RunWriter(new RunOutput(this, bornSlot, inlineLimitBytes), resources.memory(), use);
+        return new RunWriter(new RunOutput(this, bornSlot, inlineLimitBytes), resources, use);
     }
 
     /**
@@ -142,7 +147,7 @@ public final class Runs {
     /** Begins to fetch all of a run if it is small, which spares its reader the wait for its footer. Returns at once. */
     public void readAhead(RunRef ref) {
         if (isSmall(ref)) {
-            open(ref).object(0).prefetch(0, ref.bytes());
+            open(ref).object(0).prefetch(0, ref.entryBytes());
         }
     }
 
@@ -158,10 +163,24 @@ public final class Runs {
      */
     public void verifyObject(RunRef ref, String object, String storedAs) {
         store.distrust(storedAs);
+        RunKeys keys = ref.openKeys(
+                ref.id()
+                        .keyObjects(
+                                store,
+                                suffix -> ref.id().objectName(suffix).equals(object)
+                                        ? storedAs
+                                        : ref.id().objectName(suffix)),
+                null);
+        int keyObject = ref.objectNames().indexOf(object) - ref.objectNames().size() + ref.keyObjects();
+        if (keyObject >= 0) {
+            keys.verifyChecksums(each -> each == keyObject, () -> {});
+            return;
+        }
         int part = ref.objectNames().indexOf(object) + (ref.parts() == 1 ? 0 : Layout.MANIFEST);
         Run run = new Run(
                 ref,
-                i -> StoredObject.named(i == part ? storedAs : Layout.objectName(ref.id(), i), ref.id(), i, store));
+                i -> StoredObject.named(i == part ? storedAs : Layout.objectName(ref.id(), i), ref.id(), i, store),
+                keys);
         if (part == Layout.MANIFEST) {
             run.streams().forEach(run::bounds);
         } else {
@@ -170,12 +189,12 @@ public final class Runs {
     }
 
     public static boolean isSmall(RunRef ref) {
-        return ref.parts() == 1 && ref.bytes() <= SMALL_RUN_BYTES;
+        return ref.parts() == 1 && ref.entryBytes() <= SMALL_RUN_BYTES;
     }
 
     /** A lone block has no directory, so every plan reads it for its bounds. */
     private static boolean isKeptWhole(RunRef ref) {
-        return isSmall(ref) && (ref.bytes() <= FETCHED_WHOLE_BYTES || ref.rows() <= Layout.BLOCK_ROWS);
+        return isSmall(ref) && (ref.entryBytes() <= FETCHED_WHOLE_BYTES || ref.rows() <= Layout.BLOCK_ROWS);
     }
 
     private boolean fetch(RunRef ref, BiConsumer<Part, Extents.Stretches> wanted) {
@@ -184,7 +203,7 @@ public final class Runs {
         }
         Run run = open(ref);
         if (isKeptWhole(ref)) {
-            return keep(run, 0, out -> out.accept(0, ref.bytes()));
+            return keep(run, 0, out -> out.accept(0, ref.entryBytes()));
         }
         if (run.hasManifest()
                 && !keep(

@@ -34,7 +34,9 @@ public record StreamId(Role role, int column, Kind kind) {
         NULL_COUNT,
         SUSPECT,
         OUTCOME,
-        REASON;
+        REASON,
+        /** Only in a {@link RowBatch}: a row's key hashes, five bytes each. A run has them in its key index. */
+        KEYS;
 
         public boolean isOfLeaf() {
             return this == MIN || this == MAX || this == NULL_COUNT;
@@ -59,6 +61,10 @@ public record StreamId(Role role, int column, Kind kind) {
         return new StreamId(Role.NULL_COUNT, leaf, Kind.LONG);
     }
 
+    public static StreamId keys(int leaf) {
+        return new StreamId(Role.KEYS, leaf, Kind.BYTES);
+    }
+
     /** The typed value of a partition column; a missing one is null. */
     public static StreamId partition(int partitionColumn, Kind kind) {
         return new StreamId(Role.PARTITION, partitionColumn, kind);
@@ -66,7 +72,7 @@ public record StreamId(Role role, int column, Kind kind) {
 
     /** False for a role of a later release. A reader passes such a stream over, and a merge leaves it out. */
     static boolean isKnown(int code) {
-        return roleIn(code) < ROLES.length;
+        return roleIn(code) < ROLES.length && ROLES[roleIn(code)] != Role.KEYS;
     }
 
     private static int roleIn(int code) {

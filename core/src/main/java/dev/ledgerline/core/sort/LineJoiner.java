@@ -4,11 +4,16 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.action.ActionParser;
 import dev.ledgerline.core.action.ByteSearch;
 import dev.ledgerline.core.action.JsonBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns text that was cut anywhere into whole lines. Only a line that spans a cut is copied. Not thread-safe. */
 final class LineJoiner {
     private final Sorter sorter;
     private final JsonBuffer unfinished = new JsonBuffer(0);
+    /** Has the unfinished line instead, once that is too long to hold. */
+    private @Nullable KeyStripper stripper;
+
+    private boolean hadLongLine;
 
     LineJoiner(Sorter sorter) {
         this.sorter = sorter;
@@ -19,13 +24,20 @@ final class LineJoiner {
             throw ActionParser.refusal(
                     ErrorCode.TOO_LARGE,
                     line,
-                    "the line is longer than the limit of 2 MiB. Write one action on each line.");
+                    "the line is longer than the limit of 2 MiB, not counting a list of keys. Write one action on each line.");
         }
     }
 
     void feed(byte[] text, int start, int end) {
+        for (long at = start; at < end; at += ChangeBuilder.MAX_LINE_BYTES) {
+            feedPiece(text, (int) at, (int) Math.min(end, at + ChangeBuilder.MAX_LINE_BYTES));
+        }
+    }
+
+    /** No line within a piece is too long. */
+    private void feedPiece(byte[] text, int start, int end) {
         int at = start;
-        if (unfinished.size() > 0) {
+        if (unfinished.size() > 0 || stripper != null) {
             at = ByteSearch.firstNewline(text, start, end);
             keep(text, start, at);
             if (at++ == end) {
@@ -43,13 +55,25 @@ final class LineJoiner {
 
     /** Ends the last line, which needs no newline. */
     void flush() {
-        sorter.parse(unfinished.array(), 0, unfinished.size());
+        JsonBuffer line = stripper == null ? unfinished : stripper.finish();
+        stripper = null;
+        sorter.parse(line.array(), 0, line.size());
         unfinished.clear();
     }
 
     private void keep(byte[] text, int start, int end) {
         long size = (long) unfinished.size() + end - start;
-        checkLength(size, sorter.nextLine());
+        if (stripper == null && size > ChangeBuilder.MAX_LINE_BYTES) {
+            sorter.holdText(hadLongLine ? 0 : ChangeBuilder.MAX_LINE_BYTES);
+            hadLongLine = true;
+            stripper = sorter.beginLongLine();
+            stripper.feed(unfinished.array(), 0, unfinished.size());
+            unfinished.clear();
+        }
+        if (stripper != null) {
+            stripper.feed(text, start, end);
+            return;
+        }
         if (size > unfinished.array().length) {
             sorter.holdText(size * 3 / 2 - unfinished.array().length);
         }

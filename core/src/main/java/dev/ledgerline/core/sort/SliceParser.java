@@ -58,7 +58,7 @@ final class SliceParser {
         int at = from;
         while (at < end && at - from < sliceBytes && lineCount < sliceLines) {
             int lineEnd = ByteSearch.firstNewline(text, at, end);
-            LineJoiner.checkLength(lineEnd - at, line + lineCount);
+
             longestLineBytes = Math.max(longestLineBytes, lineEnd - at);
             if (lineCount == lineEnds.length) {
                 lineEnds = Arrays.copyOf(lineEnds, 2 * lineCount);

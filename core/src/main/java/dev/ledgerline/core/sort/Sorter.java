@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sort;
 
+import dev.ledgerline.core.action.ActionRows;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Loan;
@@ -28,6 +29,7 @@ final class Sorter implements AutoCloseable {
 
     private SortBuffer adds = new SortBuffer();
     private SortBuffer removes = new SortBuffer();
+    private @Nullable LongLine longLine;
     private long textBytes;
     private long laneBytes;
     private long roundNeedsBytes;
@@ -90,6 +92,12 @@ final class Sorter implements AutoCloseable {
         }
     }
 
+    /** For the next line, which is too long to hold. What the stripper leaves of it goes to {@link #parse}. */
+    KeyStripper beginLongLine() {
+        longLine = new LongLine(schema, nextLine, spilled.newWriter());
+        return longLine.text;
+    }
+
     void wake() {
         memory.noteText();
     }
@@ -141,6 +149,9 @@ final class Sorter implements AutoCloseable {
         removes = new SortBuffer();
         memory.close();
         text.close();
+        if (longLine != null) {
+            longLine.close();
+        }
         spilled.close();
     }
 
@@ -161,10 +172,22 @@ final class Sorter implements AutoCloseable {
         if (!memory.tryHold(bytesWith(lane))) {
             spill();
         }
-        adds.append(lane.adds());
+        takeAdds(lane.adds());
         removes.append(lane.removes());
         digest += lane.digest();
         dataChange |= lane.changesData();
+    }
+
+    private void takeAdds(ActionRows rows) {
+        try (LongLine line = longLine) {
+            longLine = null;
+            if (line == null) {
+                adds.append(rows);
+            } else {
+                digest += line.digest(rows.batch());
+                spilled.includeAdds(line.finish(rows.batch()));
+            }
+        }
     }
 
     private long bytesWith(SliceParser lane) {

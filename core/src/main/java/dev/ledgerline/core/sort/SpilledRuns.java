@@ -11,6 +11,7 @@ import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.runtime.Cores.Priority;
 import dev.ledgerline.core.store.StoreException;
@@ -36,11 +37,24 @@ final class SpilledRuns implements AutoCloseable {
         return adds.isEmpty() && removes.isEmpty();
     }
 
-    void write(SortBuffer sortedAdds, SortBuffer sortedRemoves) {
+    private Runs runs() {
         if (spill == null) {
             spill = resources.disk().newSortSpill();
         }
-        Runs runs = new Runs(spill, resources);
+        return new Runs(spill, resources);
+    }
+
+    RunWriter newWriter() {
+        return runs().writer(0, 0, Use.COMMIT);
+    }
+
+    /** Takes what {@link #newWriter} wrote. */
+    void includeAdds(RunRef run) {
+        adds.add(MaskedRun.whole(runs().open(run)));
+    }
+
+    void write(SortBuffer sortedAdds, SortBuffer sortedRemoves) {
+        Runs runs = runs();
         write(sortedAdds, runs, adds);
         write(sortedRemoves, runs, removes);
     }

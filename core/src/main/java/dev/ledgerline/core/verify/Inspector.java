@@ -25,7 +25,7 @@ public final class Inspector {
 
     /** Shows at most {@code mostRows} rows of a run's part. */
     public static void describe(Store store, String name, int mostRows, Consumer<String> lines) {
-        if (RunId.ofObject(name) != null && name.matches(".*\\.(\\d+|manifest)(-copy)?")) {
+        if (RunId.ofObject(name) != null && name.matches(".*\\.(\\d+|manifest|keys\\d+)(-copy)?")) {
             new RunDump(lines, mostRows).object(store, name);
             return;
         }

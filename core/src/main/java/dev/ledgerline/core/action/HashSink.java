@@ -1,0 +1,7 @@
+package dev.ledgerline.core.action;
+
+/** Takes the keys of one add. It hears at least once of each column that has a list, even an empty one. */
+public interface HashSink {
+    /** @param hashes of five bytes each; the array is reused */
+    void accept(int leaf, byte[] hashes, int length);
+}

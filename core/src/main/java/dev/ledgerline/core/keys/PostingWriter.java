@@ -1,0 +1,139 @@
+package dev.ledgerline.core.keys;
+
+import dev.ledgerline.api.KeyHash;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes postings of one column, in the order of hash and then row, as groups of pages. Writers of one column may work
+ * side by side if their ranges of hashes are apart. Closing it writes the last page. Not thread-safe.
+ */
+public final class PostingWriter implements AutoCloseable {
+    private final KeyOutput output;
+    private final int column;
+    private final byte[] page = new byte[PageShape.PAGE_BYTES + Long.BYTES];
+    private final long[] hashes = new long[PageShape.MAX_POSTINGS];
+    private final long[] rows = new long[PageShape.MAX_POSTINGS];
+    /** How many distinct hashes have come up to each posting. Only differences count, so it may wrap. */
+    private final int[] ranks = new int[PageShape.MAX_POSTINGS];
+
+    private int count;
+    private int rank;
+    private long lastHash = -1;
+    private int lastRow;
+    private @Nullable ObjectOutput object;
+    private int groupOffset;
+    private int groupPages;
+    private boolean hasFailed;
+
+    PostingWriter(KeyOutput output, int column) {
+        this.output = output;
+        this.column = column;
+    }
+
+    /** A repeat of the last posting is dropped. */
+    public void add(long hash, int row) {
+        long order = compare(hash, row, lastHash, lastRow);
+        if (order <= 0 || hash >>> KeyHash.BITS != 0 || row < 0) {
+            if (order == 0) {
+                return;
+            }
+            throw new IllegalArgumentException("The posting (" + hash + ", " + row + ") is out of order or range");
+        }
+        if (count == PageShape.MAX_POSTINGS) {
+            writePage(false);
+        }
+        rank += Long.signum(hash - lastHash);
+        hashes[count] = hash;
+        rows[count] = row;
+        ranks[count++] = rank;
+        lastHash = hash;
+        lastRow = row;
+    }
+
+    /** Orders two postings without a branch on whether the hash repeats, which no processor could predict. */
+    static long compare(long hash, int row, long otherHash, int otherRow) {
+        return ((long) Long.signum(hash - otherHash) << Integer.SIZE) + row - otherRow;
+    }
+
+    @Override
+    public void close() {
+        while (count > 0 && !hasFailed) {
+            writePage(true);
+        }
+    }
+
+    private void writePage(boolean isEnding) {
+        hasFailed = true;
+        PageShape shape = fullestPage();
+        encode(shape);
+        count -= shape.postings();
+        System.arraycopy(hashes, shape.postings(), hashes, 0, count);
+        System.arraycopy(rows, shape.postings(), rows, 0, count);
+        System.arraycopy(ranks, shape.postings(), ranks, 0, count);
+        if (object == null) {
+            object = output.takeObject();
+            groupOffset = object.size();
+            groupPages = 0;
+        }
+        boolean isLast = isEnding && count == 0;
+        Extent written = object.writeSection(page, isLast ? shape.bytes() : PageShape.PAGE_BYTES);
+        output.count(column, shape.postings());
+        if (isLast || ++groupPages == PageShape.GROUP_PAGES) {
+            output.addGroup(
+                    column, shape.lastHash(), new Extent(written.object(), groupOffset, object.size() - groupOffset));
+            output.giveBack(object);
+            object = null;
+        }
+        hasFailed = false;
+    }
+
+    private PageShape fullestPage() {
+        long allRows = 0;
+        for (int i = 0; i < count; i++) {
+            allRows |= rows[i];
+        }
+        int fitting = 1;
+        for (int most = count; fitting < most; ) {
+            int middle = (fitting + most + 1) >>> 1;
+            if (shapeOf(middle, allRows).bytes() <= PageShape.PAGE_BYTES) {
+                fitting = middle;
+            } else {
+                most = middle - 1;
+            }
+        }
+        return shapeOf(fitting, allRows);
+    }
+
+    private PageShape shapeOf(int postings, long allRows) {
+        return new PageShape(
+                postings, ranks[postings - 1] - ranks[0] + 1, Bits.width(allRows), hashes[0], hashes[postings - 1]);
+    }
+
+    /** Overwrites the page's hashes with their distinct distances from the first. */
+    private void encode(PageShape shape) {
+        Arrays.fill(page, (byte) 0);
+        shape.writeTo(page);
+        int starts = shape.startsOffset();
+        int before = -1;
+        for (int from = 0; from < shape.postings(); from += Long.SIZE) {
+            long word = 0;
+            for (int i = from; i < Math.min(shape.postings(), from + Long.SIZE); i++) {
+                int place = ranks[i] - ranks[0];
+                hashes[place] = hashes[i] - shape.firstHash();
+                word |= (long) (place - before) << i;
+                before = place;
+            }
+            if (shape.distinct() < shape.postings()) {
+                Bits.putWord(page, starts + from / Byte.SIZE, word);
+            }
+        }
+        int lowBits = shape.lowBits();
+        for (int i = 0; i < shape.distinct(); i++) {
+            int bit = (int) (hashes[i] >>> lowBits) + i;
+            page[PageShape.HEADER_BYTES + (bit >>> 3)] |= (byte) (1 << (bit & 7));
+        }
+        int rowsOffset = Bits.pack(hashes, shape.distinct(), lowBits, page, shape.lowsOffset());
+        Bits.pack(rows, shape.postings(), shape.rowBits(), page, rowsOffset);
+    }
+}
