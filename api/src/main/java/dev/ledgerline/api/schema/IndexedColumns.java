@@ -3,17 +3,13 @@ package dev.ledgerline.api.schema;
 import static dev.ledgerline.api.LedgerlineException.badRequest;
 import static dev.ledgerline.api.LedgerlineException.tooLarge;
 
-import dev.ledgerline.api.schema.DataType.Primitive;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the leaves that {@code indexColumns} and {@code keyColumns} name, and refuses those that cannot serve. */
 final class IndexedColumns {
-    private static final Set<DataType> KEY_TYPES = Set.of(
-            Primitive.BYTE, Primitive.SHORT, Primitive.INTEGER, Primitive.LONG, Primitive.STRING, Primitive.BINARY);
 
     private IndexedColumns() {}
 
@@ -35,7 +31,7 @@ final class IndexedColumns {
             if (leaf.path().size() > 1) {
                 throw badRequest(start + "which lies in a struct. A key column must be a top-level column.");
             }
-            if (!KEY_TYPES.contains(leaf.type())) {
+            if (!leaf.type().canBeKey()) {
                 throw badRequest(start + "whose type is " + leaf.type()
                         + ". A key column holds whole numbers, strings or binary. Use indexColumns for other types.");
             }

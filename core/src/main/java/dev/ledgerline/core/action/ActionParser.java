@@ -63,7 +63,7 @@ public final class ActionParser {
         if (start == end) {
             return;
         }
-        int first = startsWithByteOrderMark(text, start, end) ? start + BYTE_ORDER_MARK.length : start;
+        int first = afterByteOrderMark(text, start, end);
         try (JsonParser json = Tokens.JSON.createParser(text, first, end - first)) {
             requireUtf8(text, first, end);
             if (json.nextToken() != null) {
@@ -101,9 +101,11 @@ public final class ActionParser {
         return new LedgerlineException(code, "Refused at line " + line + ": " + cause + " Nothing was written.");
     }
 
-    private static boolean startsWithByteOrderMark(byte[] text, int start, int end) {
+    static int afterByteOrderMark(byte[] text, int start, int end) {
         int length = BYTE_ORDER_MARK.length;
-        return end - start >= length && Arrays.equals(text, start, start + length, BYTE_ORDER_MARK, 0, length);
+        return end - start >= length && Arrays.equals(text, start, start + length, BYTE_ORDER_MARK, 0, length)
+                ? start + length
+                : start;
     }
 
     private void parseEnvelope(JsonParser json, long line) throws IOException {

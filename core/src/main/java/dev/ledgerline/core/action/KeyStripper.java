@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.async.ByteArrayFeeder;
 import dev.ledgerline.api.LedgerlineException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /**
@@ -66,6 +67,10 @@ public final class KeyStripper {
     }
 
     private void parse(int length) {
+        if (parsedBytes == 0) {
+            // The parser would leave it out of its offsets.
+            Arrays.fill(chunk, 0, ActionParser.afterByteOrderMark(chunk, 0, length), (byte) ' ');
+        }
         try {
             ActionParser.requireUtf8(chunk, 0, length);
             strip(length);

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.condition;
 
+import dev.ledgerline.api.KeyHashes;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -26,10 +27,12 @@ final class Binder {
 
     private final List<Leaf> leaves;
     private final List<Field> partitionColumns;
+    private final List<String> keyColumns;
     private final Map<List<String>, Facet> resolved = new HashMap<>();
 
     Binder(TableDefinition table) {
         this.leaves = table.leaves();
+        this.keyColumns = table.keyColumns();
         this.partitionColumns = table.partitionColumns();
     }
 
@@ -45,8 +48,12 @@ final class Binder {
         } else if (expression instanceof Expression.Or or) {
             return combine(!truth, truth, or.operands());
         } else if (expression instanceof Expression.Comparison comparison) {
-            Operator operator = comparison.operator();
-            return compare(valuesOf(comparison.column()), truth ? operator : operator.negated(), comparison.value());
+            Operator operator =
+                    truth ? comparison.operator() : comparison.operator().negated();
+            Rule byBounds = compare(valuesOf(comparison.column()), operator, comparison.value());
+            return operator == Operator.EQUAL
+                    ? byKeys(comparison.column(), List.of(comparison.value()), byBounds)
+                    : byBounds;
         } else if (expression instanceof Expression.In in) {
             return isIn(truth, in);
         } else if (expression instanceof Expression.StartsWith startsWith) {
@@ -80,7 +87,22 @@ final class Binder {
         for (Literal value : in.values()) {
             rules.add(compare(facet, truth ? Operator.EQUAL : Operator.NOT_EQUAL, value));
         }
-        return truth ? Rule.anyOf(rules) : Rule.allOf(rules);
+        return truth ? byKeys(in.column(), in.values(), Rule.anyOf(rules)) : Rule.allOf(rules);
+    }
+
+    /** Keys decide only which files may hold a value. That a file holds no other cannot be told from hashes. */
+    private Rule byKeys(List<String> column, List<Literal> values, Rule byBounds) {
+        if (column.size() > 1 || keyColumns.stream().noneMatch(column.get(0)::equalsIgnoreCase)) {
+            return byBounds;
+        }
+        Facet facet = valuesOf(column);
+        KeyHashes hashes = new KeyHashes();
+        for (Literal literal : values) {
+            if (literal.value() != null) {
+                Position.addHash(literal.value(), facet.type(), hashes);
+            }
+        }
+        return new Rule.Keyed(facet, hashes.toArray(), byBounds);
     }
 
     private Rule startsWith(boolean truth, Expression.StartsWith term) {

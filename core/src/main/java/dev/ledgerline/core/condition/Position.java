@@ -2,6 +2,8 @@ package dev.ledgerline.core.condition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ledgerline.api.KeyHash;
+import dev.ledgerline.api.KeyHashes;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
@@ -15,6 +17,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +63,19 @@ final class Position {
                             : ". Only IS [NOT] NULL applies to it."));
         }
         return position;
+    }
+
+    /** Adds the hash of a literal that fits a key column's type, unless no value of the type can equal it. */
+    static void addHash(Object literal, DataType type, KeyHashes hashes) {
+        if (type == Primitive.STRING || type == Primitive.BINARY) {
+            hashes.add(literal instanceof byte[] bytes ? KeyHash.of(bytes) : KeyHash.of((String) literal));
+            return;
+        }
+        Position position = Objects.requireNonNull(amongExactNumbers(literal, 0));
+        BigInteger number = Keys.toNumber(position.atLeast);
+        if (!Arrays.equals(position.atLeast, position.above) && number.bitLength() < Long.SIZE) {
+            hashes.add(KeyHash.of(number.longValue()));
+        }
     }
 
     /** The test for files that may hold a value {@code x} for which {@code x operator literal} is true. */

@@ -1,6 +1,8 @@
 package dev.ledgerline.core.condition;
 
+import dev.ledgerline.api.KeyHashes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,24 @@ public sealed interface Rule {
 
     /** Keeps the files that have an interval in {@code facet} and whose interval passes {@code test}. */
     record Term(Facet facet, Staircase test) implements Rule {}
+
+    /**
+     * Keeps the files whose keys of a column have one of these hashes. Files without keys are left to another rule.
+     *
+     * @param facet the column's values
+     * @param hashes ascending and distinct; no one may change them
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Keyed(Facet facet, long[] hashes, Rule withoutKeys) implements Rule {
+        static Keyed union(List<Keyed> ofOneColumn) {
+            KeyHashes all = new KeyHashes();
+            ofOneColumn.forEach(rule -> Arrays.stream(rule.hashes).forEach(all::add));
+            return new Keyed(
+                    ofOneColumn.get(0).facet,
+                    all.toArray(),
+                    anyOf(ofOneColumn.stream().map(Keyed::withoutKeys).toList()));
+        }
+    }
 
     static Rule term(Facet facet, Staircase test) {
         return test.steps().isEmpty() ? NO_FILE : new Term(facet, test);
@@ -37,11 +57,26 @@ public sealed interface Rule {
     static Rule anyOf(List<Rule> operands) {
         List<Rule> flat = new ArrayList<>();
         operands.forEach(rule -> flat.addAll(rule instanceof AnyOf any ? any.rules() : List.of(rule)));
-        List<Rule> rules = withOneTermPerFacet(flat, Staircase::union);
+        List<Rule> rules = withOneTermPerFacet(withOneLookUpPerColumn(flat), Staircase::union);
         if (rules.contains(EVERY_FILE)) {
             return EVERY_FILE;
         }
         return rules.size() == 1 ? rules.get(0) : new AnyOf(rules);
+    }
+
+    private static List<Rule> withOneLookUpPerColumn(List<Rule> alternatives) {
+        Map<Facet, List<Keyed>> lookUps = new LinkedHashMap<>();
+        List<Rule> rules = new ArrayList<>();
+        for (Rule rule : alternatives) {
+            if (rule instanceof Keyed keyed) {
+                lookUps.computeIfAbsent(keyed.facet(), facet -> new ArrayList<>())
+                        .add(keyed);
+            } else {
+                rules.add(rule);
+            }
+        }
+        lookUps.values().forEach(ofColumn -> rules.add(Keyed.union(ofColumn)));
+        return rules;
     }
 
     private static List<Rule> withOneTermPerFacet(List<Rule> operands, Function<List<Staircase>, Staircase> combine) {

@@ -121,7 +121,8 @@ public final class PostingSorter implements AutoCloseable {
         if (memory == null) {
             memory = resources.memory().reserve(use, "sorting keys", Math.min(LEAST_BYTES, most));
         }
-        return bytes <= memory.bytes() || (bytes <= most && memory.tryResize(bytes));
+        // Asking for more, and giving it back, shows that other writers still have room.
+        return bytes <= memory.bytes() || (bytes <= most && memory.tryResize(bytes + most) && memory.tryResize(bytes));
     }
 
     private void spill(int number, Column column) {

@@ -96,6 +96,9 @@ final class ConditionMemory {
     }
 
     private static Size sizeOf(Rule rule) {
+        if (rule instanceof Rule.Keyed keyed) {
+            return sizeOf(keyed.withoutKeys()).plus(new Size(0, (long) Long.BYTES * keyed.hashes().length));
+        }
         if (rule instanceof Rule.Term term) {
             long bytes = 0;
             for (Staircase.Step step : term.test().steps()) {

@@ -10,9 +10,12 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Cores.Priority;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -42,6 +45,7 @@ final class Pruner implements AutoCloseable {
     private final KeyRange range;
     private final List<PlanTerm> terms = new ArrayList<>();
     private final IdentityHashMap<Rule, PlanTerm> termsByRule = new IdentityHashMap<>();
+    private final Map<Rule, KeyTerm> keyTerms = new LinkedHashMap<>();
     private final List<Section> sections = new ArrayList<>();
     private final IndexUse indexUse;
     private final AtomicLong rowsExamined = new AtomicLong();
@@ -73,6 +77,9 @@ final class Pruner implements AutoCloseable {
             all.rules().forEach(this::compileTerms);
         } else if (node instanceof Rule.AnyOf any) {
             any.rules().forEach(this::compileTerms);
+        } else if (node instanceof Rule.Keyed keyed) {
+            keyTerms.put(keyed, new KeyTerm(keyed));
+            compileTerms(keyed.withoutKeys());
         } else {
             PlanTerm term = new PlanTerm((Rule.Term) node);
             terms.add(term);
@@ -126,6 +133,7 @@ final class Pruner implements AutoCloseable {
             Prefetch prefetch = new Prefetch();
             files.forEach(run -> prefetch.addIfSmall(run.run()));
             prefetch.await();
+            keyTerms.values().forEach(term -> term.prefetch(files));
             begun = true;
         }
         List<Found> found = new ArrayList<>();
@@ -178,7 +186,7 @@ final class Pruner implements AutoCloseable {
 
     private @Nullable RoaringBitmap liveRows(Task task) {
         PruneBuffers tools = context.borrowTools();
-        SectionPruner pruner = new SectionPruner(task.section, termsByRule, indexUse, tools);
+        SectionPruner pruner = new SectionPruner(task.section, termsByRule, keyTerms, indexUse, tools);
         RoaringBitmap rows = pruner.prune(rule, range);
         rowsExamined.addAndGet(pruner.rowsExamined());
         context.returnTools(tools);
@@ -189,7 +197,10 @@ final class Pruner implements AutoCloseable {
     }
 
     List<Explanation.Term> explainTerms() {
-        return terms.stream().map(PlanTerm::explain).toList();
+        return Stream.concat(
+                        keyTerms.values().stream().map(KeyTerm::explain),
+                        terms.stream().map(PlanTerm::explain))
+                .toList();
     }
 
     /** Only now asks for the indexes that the plan lacked, so that building them does not slow it. */

@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.Run;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -16,6 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
 final class SectionPruner {
     private final Section section;
     private final IdentityHashMap<Rule, PlanTerm> terms;
+    private final Map<Rule, KeyTerm> keyTerms;
     private final IndexUse indexUse;
     private final PruneBuffers tools;
     private int firstPart;
@@ -23,9 +25,15 @@ final class SectionPruner {
     private boolean postponed;
     private long rowsExamined;
 
-    SectionPruner(Section section, IdentityHashMap<Rule, PlanTerm> terms, IndexUse indexUse, PruneBuffers tools) {
+    SectionPruner(
+            Section section,
+            IdentityHashMap<Rule, PlanTerm> terms,
+            Map<Rule, KeyTerm> keyTerms,
+            IndexUse indexUse,
+            PruneBuffers tools) {
         this.section = section;
         this.terms = terms;
+        this.keyTerms = keyTerms;
         this.indexUse = indexUse;
         this.tools = tools;
     }
@@ -50,6 +58,8 @@ final class SectionPruner {
             return probeAll(all.rules());
         } else if (rule instanceof Rule.AnyOf any) {
             return probeAny(any.rules());
+        } else if (rule instanceof Rule.Keyed keyed) {
+            return Objects.requireNonNull(keyTerms.get(rule)).probe(section.run(), () -> probe(keyed.withoutKeys()));
         }
         PlanTerm term = Objects.requireNonNull(terms.get(rule));
         return ContradictionProbe.around(TermProbe.of(term, this), section.run(), term.filter.streams());

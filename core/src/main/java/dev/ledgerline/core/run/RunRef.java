@@ -25,8 +25,8 @@ public final class RunRef {
     /** Stands where the number of parts would. */
     private static final int INLINE = 0;
 
-    /** Added to the version if a key index follows. A release that knows none takes that for a later version. */
-    private static final int HAS_KEYS = 0x80;
+    /** Set in the footer's length if the reference of a key index follows. */
+    private static final int HAS_KEYS = 1 << 31;
 
     private final RunId id;
     private final int rows;
@@ -124,7 +124,7 @@ public final class RunRef {
 
     public void writeTo(DataOutput out) {
         try {
-            out.writeByte(Layout.VERSION | (keys == null ? 0 : HAS_KEYS));
+            out.writeByte(Layout.VERSION);
             out.writeLong(id.bornSlot());
             out.writeLong(id.high());
             out.writeLong(id.low());
@@ -132,7 +132,7 @@ public final class RunRef {
             out.writeInt(isInline() ? INLINE : parts);
             out.writeLong(bytes);
             out.writeLong(footerOffset);
-            out.writeInt(footerLength);
+            out.writeInt(footerLength | (keys == null ? 0 : HAS_KEYS));
             if (inlineBytes != null) {
                 out.write(inlineBytes);
             }
@@ -162,8 +162,7 @@ public final class RunRef {
     }
 
     private static RunRef parse(ByteBuffer in) {
-        int first = Byte.toUnsignedInt(in.get());
-        int version = first & ~HAS_KEYS;
+        int version = Byte.toUnsignedInt(in.get());
         if (version > Layout.VERSION) {
             throw Layout.newerVersion("A run", version);
         }
@@ -173,7 +172,8 @@ public final class RunRef {
         int parts = storedParts == INLINE ? 1 : storedParts;
         long bytes = in.getLong();
         long footerOffset = in.getLong();
-        int footerLength = in.getInt();
+        int flaggedLength = in.getInt();
+        int footerLength = flaggedLength & ~HAS_KEYS;
         check(version > 0 && id.bornSlot() >= 0, "it has an impossible version or slot");
         check(parts > 0 && parts <= Layout.MAX_PARTS, "it has an impossible number of parts");
         check(rows >= parts && rows <= (long) parts * Layout.PART_ROWS, "its rows do not fit its parts");
@@ -186,7 +186,7 @@ public final class RunRef {
             in.get(inline);
         }
         KeyRef keys = null;
-        if (first != version) {
+        if (flaggedLength != footerLength) {
             keys = KeyRef.readFrom(in);
             check(keys != null && (keys.inline() == null) == (inline == null), "its keys have an impossible place");
         }

@@ -54,11 +54,12 @@ public final class RunWriter implements AutoCloseable {
 
     /** Appends the rows {@code order[from, to)}, or {@code [from, to)} without an order. */
     public void append(RowBatch rows, int @Nullable [] order, int from, int to) {
-        appendKeys(rows, order, from, to);
+
         appendedRows += to - from;
         if (memory == null && appendedRows > UNRESERVED_ROWS) {
             memory = budget.reserve(use, "writing a run", Math.min(WORKING_BYTES, budget.shareBytes(use) / 8));
         }
+        appendKeys(rows, order, from, to);
         markSuspects(rows, from, to);
         int next = from;
         while (next < to) {
@@ -115,7 +116,7 @@ public final class RunWriter implements AutoCloseable {
                     if (hashes.isPresent(row)) {
                         keys.add(
                                 stream.column(),
-                                (int) appendedRows + i - from,
+                                (int) appendedRows - (to - i),
                                 hashes.data,
                                 hashes.start(row),
                                 hashes.length(row));

@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.action.ActionParser;
 import dev.ledgerline.core.action.ByteSearch;
 import dev.ledgerline.core.action.JsonBuffer;
+import dev.ledgerline.core.action.KeyStripper;
 import org.jspecify.annotations.Nullable;
 
 /** Turns text that was cut anywhere into whole lines. Only a line that spans a cut is copied. Not thread-safe. */

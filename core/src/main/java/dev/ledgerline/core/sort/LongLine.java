@@ -2,6 +2,7 @@ package dev.ledgerline.core.sort;
 
 import dev.ledgerline.core.action.ActionDigest;
 import dev.ledgerline.core.action.ActionSchema;
+import dev.ledgerline.core.action.KeyStripper;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;

@@ -2,6 +2,7 @@ package dev.ledgerline.core.sort;
 
 import dev.ledgerline.core.action.ActionRows;
 import dev.ledgerline.core.action.ActionSchema;
+import dev.ledgerline.core.action.KeyStripper;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.memory.MemoryBudget.Use;

@@ -165,7 +165,7 @@ final class ObjectCheck {
                 refs.toList(),
                 ref -> check(() -> {
                     verification.accept(storage.runs().reopen(ref));
-                    objects.addAndGet(ref.parts());
+                    objects.addAndGet(ref.parts() + (long) ref.keyObjects());
                 }));
     }
 

@@ -63,7 +63,7 @@ class KeyIndexTest {
         for (int seed = 0; seed < (count * mostFiles < 100 ? 100 : 1); seed++) {
             Random random = new Random(KeyHash.of(seed + mostFiles));
             try (KeyedRuns fixture = new KeyedRuns(
-                    TestResources.create(heapMebibytes << 20, 8 << 20, Platform.system(), Cores.pool(3)))) {
+                    TestResources.create(heapMebibytes << 20, 16 << 20, Platform.system(), Cores.pool(3)))) {
                 Files expected = new Files();
                 List<MaskedRun> inputs = new ArrayList<>();
                 for (int i = 0; i < count; i++) {

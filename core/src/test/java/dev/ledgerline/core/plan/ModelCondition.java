@@ -129,7 +129,7 @@ record ModelCondition(String sql, Function<Map<String, Object>, Boolean> onRow, 
             return new ModelCondition(sql, row -> null, (truth, file) -> false);
         }
         String opposite = OPERATORS.get((OPERATORS.indexOf(operator) + 3) % 6);
-        return onValues(
+        ModelCondition byBounds = onValues(
                 column,
                 sql,
                 value -> holds(operator, compare(value, literal), compare(value, literal)),
@@ -140,6 +140,12 @@ record ModelCondition(String sql, Function<Map<String, Object>, Boolean> onRow, 
                             minimum == null ? -1 : compare(minimum, literal),
                             compareMaximum(file.maximums().get(column.name()), literal));
                 });
+        return new ModelCondition(sql, byBounds.onRow, (truth, file) -> {
+            List<Object> keys = file.keys().get(column.name());
+            return keys != null && (truth ? operator : opposite).equals("=")
+                    ? keys.stream().anyMatch(key -> compare(key, literal) == 0)
+                    : byBounds.mayBe.test(truth, file);
+        });
     }
 
     /** Given how the least and the greatest possible value compare with the literal. */

@@ -18,7 +18,8 @@ record ModelFile(
         Integer records,
         Map<String, Object> minimums,
         Map<String, Object> maximums,
-        Map<String, Object> nullCounts) {
+        Map<String, Object> nullCounts,
+        Map<String, List<Object>> keys) {
 
     /**
      * @param place from 0 to 1: where in each column's values the file lies
@@ -31,6 +32,7 @@ record ModelFile(
                 new ArrayList<>(),
                 new HashMap<>(),
                 random.nextDouble() < oddity ? null : count,
+                new HashMap<>(),
                 new HashMap<>(),
                 new HashMap<>(),
                 new HashMap<>());
@@ -56,6 +58,15 @@ record ModelFile(
             }
         }
         return file;
+    }
+
+    void listKeys(String column) {
+        keys.put(
+                column,
+                rows.stream()
+                        .map(row -> row.get(column))
+                        .filter(Objects::nonNull)
+                        .toList());
     }
 
     /** The same file with one statistic drawn at random, which may or may not contradict the others. */
@@ -106,7 +117,8 @@ record ModelFile(
                 count,
                 new HashMap<>(minimums),
                 new HashMap<>(maximums),
-                new HashMap<>(nullCounts));
+                new HashMap<>(nullCounts),
+                new HashMap<>(keys));
     }
 
     private void gather(String column, double oddity, Random random) {
@@ -129,12 +141,16 @@ record ModelFile(
     }
 
     String action() {
+        StringJoiner lists = new StringJoiner(",", "{", "}");
+        keys.forEach((name, list) -> lists.add(
+                "\"" + name + "\":" + list.stream().map(ModelColumn::json).toList()));
         StringJoiner values = new StringJoiner(",", "{", "}");
         partition.forEach((name, value) -> values.add("\"" + name + "\":"
                 + (value == null ? (path.hashCode() % 2 == 0 ? "null" : "\"\"") : ModelColumn.json(value.toString()))));
         return "{\"add\":{\"path\":\"" + path + "\",\"size\":1,\"partitionValues\":" + values + ",\"stats\":{"
                 + (records == null ? "" : "\"numRecords\":" + records + ",") + "\"minValues\":" + json(minimums)
-                + ",\"maxValues\":" + json(maximums) + ",\"nullCount\":" + json(nullCounts) + "}}}\n";
+                + ",\"maxValues\":" + json(maximums) + ",\"nullCount\":" + json(nullCounts) + "},\"keys\":" + lists
+                + "}}\n";
     }
 
     private static String json(Map<String, Object> statistics) {

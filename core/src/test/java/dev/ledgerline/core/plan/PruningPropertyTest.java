@@ -27,6 +27,7 @@ class PruningPropertyTest {
 
     private final List<ModelFile> live = new ArrayList<>();
     private double garbling;
+    private double keyed;
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2})
@@ -84,6 +85,35 @@ class PruningPropertyTest {
         }
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {8, 9})
+    void keysDecideForTheFilesThatHaveThemHoweverTheRunsAreLaidOut(long seed) {
+        Random random = new Random(seed);
+        try (PlannerFixture fixture = new PlannerFixture(TABLE.withKeyColumns(List.of("id", "note")))) {
+            garbling = 0.2;
+            for (int run = 0; run < 60; run++) {
+                keyed = run % 3 / 2.0;
+                addRun(fixture, 1 + random.nextInt(5), random.nextDouble(), 0.1, 0.8, 0.2, random);
+            }
+            garbling = 0.002;
+            addRun(fixture, 5_000, 0, 1, 0.5, 0.01, random);
+            keyed = 0.7;
+            addRun(fixture, 9_000, random.nextDouble(), 0.4, 0.3, 0.001, random);
+            checkRandomConditions(fixture, 150, random);
+            fixture.compact();
+            checkRandomConditions(fixture, 100, random);
+            fixture.awaitIndexes();
+            checkRandomConditions(fixture, 50, random);
+
+            Explanation.Term term = fixture.explain("note = 'ab' OR note IN ('a', 'ab')")
+                    .terms()
+                    .get(0);
+            assertThat(term.judgedOn()).isEqualTo("keys");
+            assertThat(term.ranges()).isEqualTo(2);
+            assertThat(term.indexesUsed()).isOne();
+        }
+    }
+
     /** @param drift how far through the values the files move, from the run's first path to its last */
     private void addRun(
             PlannerFixture fixture, int size, double place, double drift, double spread, double oddity, Random random) {
@@ -92,6 +122,9 @@ class PruningPropertyTest {
         for (int row = 0; row < size; row++) {
             String path = "%03d/%05d".formatted(fixture.files.size(), row);
             ModelFile file = ModelFile.random(path, place + drift * row / size, spread, oddity, random);
+            fixture.table.keyColumns().stream()
+                    .filter(column -> random.nextDouble() < keyed)
+                    .forEach(file::listKeys);
             files.add(garbling > 0 && random.nextDouble() < garbling ? file.garbled(random) : file);
             if (random.nextInt(10) == 0) {
                 dead.add(row);
@@ -103,10 +136,14 @@ class PruningPropertyTest {
     }
 
     private void checkRandomConditions(PlannerFixture fixture, int count, Random random) {
+        List<String> keys = fixture.table.keyColumns();
+        List<ModelColumn> favourites = ModelColumn.ALL.stream()
+                .filter(column -> keys.isEmpty() || keys.contains(column.name()))
+                .toList();
         int selective = 0;
         for (int i = 0; i < count; i++) {
             ModelCondition condition =
-                    ModelCondition.random(random.nextInt(4), ModelCondition.pick(ModelColumn.ALL, random), random);
+                    ModelCondition.random(random.nextInt(4), ModelCondition.pick(favourites, random), random);
             List<String> plan = fixture.plan(condition.sql());
             Set<String> planned = new HashSet<>(plan);
             assertThat(plan).as(condition.sql()).hasSameSizeAs(planned);
