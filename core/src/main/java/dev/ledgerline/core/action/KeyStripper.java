@@ -75,9 +75,7 @@ public final class KeyStripper {
             ActionParser.requireUtf8(chunk, 0, length);
             strip(length);
         } catch (IOException | LedgerlineException e) {
-            if (!isInKeys && rest.size() == parsedBytes) {
-                lengthCheck.accept(Long.MAX_VALUE); // No keys have excused its length.
-            }
+
             throw ActionParser.refusal(line, e);
         }
         lengthCheck.accept(Math.max(rest.size(), bytesWithoutToken));

@@ -42,7 +42,7 @@ record PageShape(int postings, int distinct, int rowBits, long firstHash, long l
     }
 
     int lowBits() {
-        return Bits.width((lastHash - firstHash) / distinct >>> 1);
+        return Bits.width((lastHash - firstHash) / distinct / 2);
     }
 
     int startsOffset() {

@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns text that was cut anywhere into whole lines. Only a line that spans a cut is copied. Not thread-safe. */
 final class LineJoiner {
+    /** Parsing a line whole takes nine times its size, so from here on its keys are sorted as they arrive. */
+    private static final int LONG_LINE_BYTES = 256 << 10;
+
     private final Sorter sorter;
     private final JsonBuffer unfinished = new JsonBuffer(0);
-    /** Has the unfinished line instead, once that is too long to hold. */
+    /** Has the unfinished line instead, once that proves long and may have keys. */
     private @Nullable KeyStripper stripper;
 
     private boolean hadLongLine;
@@ -63,21 +66,35 @@ final class LineJoiner {
     }
 
     private void keep(byte[] text, int start, int end) {
-        long size = (long) unfinished.size() + end - start;
-        if (stripper == null && size > ChangeBuilder.MAX_LINE_BYTES) {
-            sorter.holdText(hadLongLine ? 0 : ChangeBuilder.MAX_LINE_BYTES);
-            hadLongLine = true;
-            stripper = sorter.beginLongLine();
-            stripper.feed(unfinished.array(), 0, unfinished.size());
-            unfinished.clear();
+        int at = start;
+        while (stripper == null && at < end) {
+            int limit = unfinished.size() < LONG_LINE_BYTES ? LONG_LINE_BYTES : ChangeBuilder.MAX_LINE_BYTES + 1;
+            int length = Math.min(end - at, limit - unfinished.size());
+            hold(text, at, length);
+            at += length;
+            if (unfinished.size() == limit && unfinished.toString().contains("\"keys\"")) {
+                beginStripping();
+            }
+            checkLength(unfinished.size(), sorter.nextLine());
         }
         if (stripper != null) {
-            stripper.feed(text, start, end);
-            return;
+            stripper.feed(text, at, end);
         }
+    }
+
+    private void hold(byte[] text, int start, int length) {
+        long size = (long) unfinished.size() + length;
         if (size > unfinished.array().length) {
             sorter.holdText(size * 3 / 2 - unfinished.array().length);
         }
-        unfinished.raw(text, start, end - start);
+        unfinished.raw(text, start, length);
+    }
+
+    private void beginStripping() {
+        sorter.holdText(hadLongLine ? 0 : ChangeBuilder.MAX_LINE_BYTES);
+        hadLongLine = true;
+        stripper = sorter.beginLongLine();
+        stripper.feed(unfinished.array(), 0, unfinished.size());
+        unfinished.clear();
     }
 }

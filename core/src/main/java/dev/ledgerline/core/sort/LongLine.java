@@ -25,6 +25,10 @@ final class LongLine implements AutoCloseable {
                 });
     }
 
+    boolean hasKeys() {
+        return !sumsByLeaf.isEmpty();
+    }
+
     /** What the keys add to the digest of the rest of the line, which is {@code add}. */
     long digest(RowBatch add) {
         return sumsByLeaf.entrySet().stream()

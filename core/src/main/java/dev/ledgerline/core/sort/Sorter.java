@@ -182,7 +182,7 @@ final class Sorter implements AutoCloseable {
     private void takeAdds(ActionRows rows) {
         try (LongLine line = longLine) {
             longLine = null;
-            if (line == null) {
+            if (line == null || !line.hasKeys()) {
                 adds.append(rows);
             } else {
                 digest += line.digest(rows.batch());

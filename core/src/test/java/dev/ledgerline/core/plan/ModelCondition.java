@@ -142,7 +142,7 @@ record ModelCondition(String sql, Function<Map<String, Object>, Boolean> onRow, 
                 });
         return new ModelCondition(sql, byBounds.onRow, (truth, file) -> {
             List<Object> keys = file.keys().get(column.name());
-            return keys != null && (truth ? operator : opposite).equals("=")
+            return (keys != null && (truth ? operator : opposite).equals("="))
                     ? keys.stream().anyMatch(key -> compare(key, literal) == 0)
                     : byBounds.mayBe.test(truth, file);
         });
