@@ -29,4 +29,6 @@ spared it would delay every restore as long. Nor is a second pass of a copy reco
 
 **Fix.** Since format 3 a folder is served only once [the catalog](../catalog.md) names it, which `recover` does after it has checked the copy.
 
-**Test.** `MigrationTest.aFolderThatIsCopiedInAfterTheMigrationIsNeitherServedNorBuiltOver`.
+That left a copy into the folder that the catalog already names. [Milestones](../milestones.md) refuse it until it is whole.
+
+**Test.** `UnfinishedCopyTest`, and `MigrationTest.aFolderThatIsCopiedInAfterTheMigrationIsNeitherServedNorBuiltOver`.

@@ -1,6 +1,8 @@
 package dev.ledgerline.core.catalog;
 
+import dev.ledgerline.core.store.Store;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Ties one log to the catalog record that names it. Thread-safe. */
@@ -47,6 +49,11 @@ public final class Binding {
     public @Nullable CatalogRecord record() {
         Published own = published;
         return own == null ? null : own.record();
+    }
+
+    /** Where the catalog keeps how far this log has reached. Empty while the log is unpublished. */
+    public Optional<Store> milestoneFolder() {
+        return Optional.ofNullable(published).map(own -> own.catalog().milestoneFolder(name, placement));
     }
 
     /** Whether the catalog named this log at some moment during the call. Two small requests, side by side. */

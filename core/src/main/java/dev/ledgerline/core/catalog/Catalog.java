@@ -164,6 +164,11 @@ public final class Catalog {
         });
     }
 
+    /** It sorts before the name's records, so that a copy of the store in the order of names brings it first. */
+    Store milestoneFolder(String name, Placement placement) {
+        return root.under(FOLDER + name + "/0-reached" + (placement.isInPlace() ? "" : "-" + placement.incarnation()));
+    }
+
     /** Stores whichever of a record's two copies is absent, if the other is there. */
     void renew(CatalogRecord record) {
         String first = nameOf(record.name(), record.number());

@@ -46,6 +46,7 @@ public final class Log {
     private final Floors floors;
     private final Markers markers;
     private final LossNotices notices;
+    private final Milestones milestones;
 
     /** When the oldest read began that no answer from the store has followed. */
     private final AtomicReference<@Nullable Long> unansweredSinceNanos = new AtomicReference<>();
@@ -61,6 +62,7 @@ public final class Log {
         this.strays = new Strays(store);
         this.floors = new Floors(store, strays);
         this.notices = new LossNotices(store);
+        this.milestones = new Milestones(binding);
         this.markers = new Markers(store, this);
     }
 
@@ -137,6 +139,10 @@ public final class Log {
 
     public LossNotices notices() {
         return notices;
+    }
+
+    public Milestones milestones() {
+        return milestones;
     }
 
     public Strays strays() {
@@ -238,7 +244,8 @@ public final class Log {
 
     public static CorruptException lacks(SlotId slot) {
         return new CorruptException(
-                nameOf(slot.number()), "it is missing or has changed, as when a table is restored or removed by hand");
+                nameOf(slot.number()),
+                "it is missing or has changed, as when a table is restored or removed by hand, or until a copy of it has finished");
     }
 
     /** The first slot from {@code first} to {@code last} that a listing lacks. */

@@ -2,6 +2,8 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Milestones;
+import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.runtime.SideBySide;
@@ -93,11 +95,33 @@ final class LogCheck {
         throw stopFor(last);
     }
 
-    /** Stops the table for what other processes have missed. */
+    /** Stops the table for what other processes have missed, or if it has not got as far as its milestone. */
     void heedNotices() {
+        together(this::heedLosses, this::heedMilestone);
+    }
+
+    /** A log that is gone altogether gets a message of its own, from whoever would serve it. */
+    private void heedMilestone() {
+        log.milestones()
+                .newest()
+                .map(Milestones.Milestone::slotId)
+                .filter(reached -> !log.holds(reached) && !log.list(0, 1).isEmpty())
+                .ifPresent(this::require);
+    }
+
+    /** Keeps processes that never saw {@code confirmed} from serving a log that lacks it. */
+    void recordMilestone(TableState confirmed) {
+        Slot.Stamp stamp = confirmed.stamp();
+        if (stamp != null) {
+            tryTo("record a milestone", () -> log.milestones()
+                    .record(new Milestones.Milestone(confirmed.slot(), stamp, confirmed.version())));
+        }
+    }
+
+    private void heedLosses() {
         for (SlotId missed : log.notices().list()) {
             require(missed);
-            tryTo("withdraw", () -> log.notices().withdraw(missed));
+            tryTo("withdraw a notice", () -> log.notices().withdraw(missed));
         }
     }
 
@@ -110,7 +134,7 @@ final class LogCheck {
         }
         lost = missed;
         // A notice would make the folders of a log that has been moved away, which would be in the way of its return.
-        tryTo("leave", () -> {
+        tryTo("leave a notice", () -> {
             if (!log.notices().list().contains(missed) && !log.list(0, 1).isEmpty()) {
                 log.notices().leave(missed);
             }
@@ -119,11 +143,11 @@ final class LogCheck {
     }
 
     /** A process may have no right to write. */
-    private void tryTo(String verb, Runnable change) {
+    private void tryTo(String what, Runnable change) {
         try {
             change.run();
         } catch (LedgerlineException e) {
-            LOG.debug("Could not {} a notice of a lost slot: {}", verb, e.detail());
+            LOG.debug("Could not {}: {}", what, e.detail());
         }
     }
 }

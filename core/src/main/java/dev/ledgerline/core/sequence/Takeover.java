@@ -97,6 +97,14 @@ public final class Takeover {
         }
     }
 
+    /** Records how far the log has reached, if this process leads and the log has moved. */
+    public void recordMilestone() {
+        TableState state = head.peek();
+        if (leadership.leads(state)) {
+            head.check().recordMilestone(state);
+        }
+    }
+
     /** Logs that this process leads, unless the log is still being prepared, and may never be a table's. */
     public void announce() {
         if (log.binding().record() != null) {
@@ -130,6 +138,7 @@ public final class Takeover {
         if (sequencer != null && state.isSequencedBy(sequencer.term())) {
             head.marker().revoke(state.sequencer());
             sequencer.submit(draft -> List.of(new Entry.Resigned()));
+            head.check().recordMilestone(head.peek());
         }
     }
 
@@ -174,6 +183,7 @@ public final class Takeover {
         TableState fenced = fence(state, fence);
         // The last sequencer may have required a feature while the fences were on their way.
         if (fenced != null && fenced.features().isWritable()) {
+            head.check().recordMilestone(head.peek());
             leadership.begin(new Sequencer(storage, log, head, leadership, fence, fenced));
             announce();
         } else {

@@ -14,6 +14,7 @@ import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Milestones.Milestone;
 import dev.ledgerline.core.replay.Listing;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.sequence.TableLog;
@@ -212,6 +213,9 @@ final class NameChanges {
         highest = Math.max(
                 highest,
                 table.roots().newestFirst().findFirst().map(RootName::version).orElse(0L));
+        highest = Math.max(
+                highest,
+                table.log().milestones().newest().map(Milestone::version).orElse(0L));
         long last = table.log().lastStored(0);
         // A fence may not know the version that it follows, and a damaged slot does not tell.
         for (long number = last; number >= Math.max(0, last - 4L * Log.MAX_IN_FLIGHT); number--) {

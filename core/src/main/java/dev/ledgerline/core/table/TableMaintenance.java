@@ -106,6 +106,7 @@ final class TableMaintenance {
 
     /** Looks for lost slots, if it is time to. However many tables are idle, few are audited each second. */
     void audit(int openTables) {
+        table.takeover().recordMilestone();
         long slot = table.head().peek().slot();
         long nowNanos = table.storage().platform().nanoTime();
         Duration period = slot == auditedSlot ? IDLE_AUDITS_APART.multipliedBy(1 + openTables / 10) : AUDITS_APART;

@@ -169,7 +169,7 @@ public class MigrationTest {
     }
 
     @Test
-    void anOldBackupThatIsPutBackInPlaceIsServed() {
+    void anOldBackupThatIsPutBackInPlaceNeedsRecovering() {
         start().migrate();
         add(start(), "plain", "later");
         removeFolder("plain");
@@ -177,8 +177,8 @@ public class MigrationTest {
         backup.list("plain/", "", 100)
                 .forEach(name -> store.objects().create(name, ByteBuffer.wrap(backup.read(name))));
 
-        assertServesOldTables(start());
-        assertThat(add(start(), "plain", "anew")).isEqualTo(2);
+        assertRefused(ErrorCode.CORRUPT, () -> describe("plain")).hasMessageContaining("recover");
+        assertRefused(ErrorCode.CORRUPT, () -> add(start(), "plain", "anew"));
     }
 
     @Test

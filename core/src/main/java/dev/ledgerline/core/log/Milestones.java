@@ -1,0 +1,82 @@
+package dev.ledgerline.core.log;
+
+import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.store.Ordinals;
+import dev.ledgerline.core.store.Store;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The objects whose names tell how far a log has reached. They lie in the catalog, since nothing inside a table's folder
+ * can show that a copy of that folder lacks its last slots. Thread-safe.
+ */
+public final class Milestones {
+    private static final Pattern NAME = Pattern.compile("(\\d{12})-(\\d{1,18})-([0-9a-f]{16})-([0-9a-f]{16})");
+
+    /** People and tools may leave other things among them. */
+    private static final int LISTED = 64;
+
+    private final Binding binding;
+    private final AtomicLong recordedSlot = new AtomicLong(-1);
+
+    /** A confirmed slot, and the table's version after it. */
+    public record Milestone(long slot, Slot.Stamp stamp, long version) {
+        public SlotId slotId() {
+            return new SlotId(slot, stamp);
+        }
+    }
+
+    Milestones(Binding binding) {
+        this.binding = binding;
+    }
+
+    /** Empty also for a log that no record names. */
+    public Optional<Milestone> newest() {
+        return binding.milestoneFolder().stream()
+                .flatMap(folder -> folder.list("", "", LISTED).stream())
+                .map(NAME::matcher)
+                .filter(Matcher::matches)
+                .findFirst()
+                .map(Milestones::parse);
+    }
+
+    /** Stores it in the place of the earlier ones. Asks the store nothing if this process has recorded as much. */
+    public void record(Milestone reached) {
+        Store folder = binding.milestoneFolder().orElse(null);
+        // A write would make the folders of a store that has been moved away, which would be in the way of its return.
+        if (folder == null || reached.slot() <= recordedSlot.get() || !binding.isKept()) {
+            return;
+        }
+        String name = nameOf(reached);
+        Envelope.WITNESS.create(folder, name, "");
+        recordedSlot.accumulateAndGet(reached.slot(), Math::max);
+        List<String> earlier = folder.list("", name, LISTED).stream()
+                .filter(NAME.asMatchPredicate())
+                .toList();
+        if (!earlier.isEmpty()) {
+            folder.delete(earlier);
+        }
+    }
+
+    private static String nameOf(Milestone milestone) {
+        return String.join(
+                "-",
+                Ordinals.descending(milestone.slot()),
+                Long.toString(milestone.version()),
+                HexFormat.of().toHexDigits(milestone.stamp().term()),
+                HexFormat.of().toHexDigits(milestone.stamp().digest()));
+    }
+
+    private static Milestone parse(Matcher name) {
+        return new Milestone(
+                Ordinals.parseDescending(name.group(1)),
+                new Slot.Stamp(
+                        HexFormat.fromHexDigitsToLong(name.group(3)), HexFormat.fromHexDigitsToLong(name.group(4))),
+                Long.parseLong(name.group(2)));
+    }
+}
