@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * A task that one worker may have to itself for {@link #DURATION}. A lease only saves work: if two workers carry out
  * the same task, the first result counts.
  *
- * @param kind {@link #MERGE} or {@link #COMPACTION}
- * @param id the merge or compaction that the task belongs to
+ * @param kind {@link #MERGE}, or that of a background job, such as {@link #COMPACTION}
+ * @param id the merge or job that the task belongs to
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 @JsonIgnoreProperties(ignoreUnknown = true)

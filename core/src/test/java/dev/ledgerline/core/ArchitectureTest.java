@@ -40,6 +40,7 @@ class ArchitectureTest {
             "state",
             "replay",
             "sequence",
+            "job",
             "checkpoint",
             "compaction",
             "cleanup",

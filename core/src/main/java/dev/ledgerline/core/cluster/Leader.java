@@ -10,9 +10,12 @@ import dev.ledgerline.core.commit.Claims;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Committer;
 import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.job.Grant;
+import dev.ledgerline.core.job.JobBoard;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.MergeTracker;
 import dev.ledgerline.core.plan.Planner;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
@@ -20,6 +23,7 @@ import dev.ledgerline.core.snapshot.Findings;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a process does for a table during one term as its sequencer. Thread-safe. */
@@ -95,6 +99,20 @@ public final class Leader {
 
     long term() {
         return table.sequencer().term();
+    }
+
+    /** A task for a worker. Merges come first, since someone is waiting for them. */
+    Optional<Grant> lease() {
+        return merges.lease().or(board()::take);
+    }
+
+    /** Returns whether there is such a task. */
+    boolean renew(RunId job, int task) {
+        return board().renew(job) || merges.renew(job, task);
+    }
+
+    public JobBoard board() {
+        return jobs.board();
     }
 
     public Checkpointer checkpointer() {

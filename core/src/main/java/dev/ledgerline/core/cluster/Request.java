@@ -6,6 +6,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.job.Grant;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.RunId;
@@ -21,9 +22,17 @@ public sealed interface Request {
     /** The answer where there is no version or task to give. */
     long NOTHING = -1;
 
-    /** A number, and the compaction or merge, or the run, that the request was about, if any, and whether a commit was skipped. */
+    /** A number, and the merge, run or task that the request was about, if any, and whether a commit was skipped. */
     record Answer(
-            long number, @Nullable RunId job, @Nullable RunRef run, boolean skipped) {
+            long number,
+            @Nullable RunId job,
+            @Nullable RunRef run,
+            boolean skipped,
+            @Nullable Grant grant) {
+        public Answer(long number, @Nullable RunId job, @Nullable RunRef run, boolean skipped) {
+            this(number, job, run, skipped, null);
+        }
+
         static Answer of(long number) {
             return new Answer(number, null, null, false);
         }
@@ -150,18 +159,10 @@ public sealed interface Request {
         }
     }
 
-    record TakeLease(RunId merge) implements Request {
+    record TakeLease() implements Request {
         @Override
         public Answer answer(Leader leader) {
-            Integer task = leader.merges().lease(merge);
-            return Answer.of(task == null ? NOTHING : task);
-        }
-    }
-
-    record TakeCompaction() implements Request {
-        @Override
-        public Answer answer(Leader leader) {
-            return Answer.ofJob(leader.compactor().offers().take());
+            return new Answer(0, null, null, false, leader.lease().orElse(null));
         }
     }
 
@@ -175,15 +176,11 @@ public sealed interface Request {
         }
     }
 
-    /** Answered with {@link #NOTHING} if there is no such merge or compaction. */
+    /** Answered with {@link #NOTHING} if there is no such merge or job. */
     record RenewLease(RunId id, int task) implements Request {
         @Override
         public Answer answer(Leader leader) {
-            return Answer.of(
-                    leader.merges().renew(id, task)
-                                    || leader.compactor().offers().renew(id)
-                            ? task
-                            : NOTHING);
+            return Answer.of(leader.renew(id, task) ? task : NOTHING);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.ledgerline.core.compaction;
 import dev.ledgerline.core.checkpoint.Adoption;
 import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.checkpoint.Previews;
+import dev.ledgerline.core.job.JobBoard;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Receipts;
 import dev.ledgerline.core.log.RecordKind;
@@ -31,6 +32,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -72,7 +74,8 @@ public final class Compactor {
     private final TableLog table;
     private final Storage storage;
     private final Planner planner;
-    private final WorkerOffers offers;
+    private final JobBoard board;
+    private final Semaphore mergingHere = new Semaphore(1);
     private final Map<Size, Lock> lanes;
     private final Map<Size, Previews> previews;
     /** Inputs of the merges under way, and runs that cannot be read. */
@@ -102,11 +105,11 @@ public final class Compactor {
         }
     }
 
-    public Compactor(TableLog table, Planner planner) {
+    public Compactor(TableLog table, Planner planner, JobBoard board) {
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
-        this.offers = new WorkerOffers(storage);
+        this.board = board;
         this.previews =
                 Map.of(Size.SMALL, new Previews(storage.platform()), Size.LARGE, new Previews(storage.platform()));
         this.lanes = Map.of(
@@ -114,11 +117,6 @@ public final class Compactor {
                 storage.platform().newLock(),
                 Size.LARGE,
                 storage.platform().newLock());
-    }
-
-    /** The large merges that workers can take off this process. */
-    public WorkerOffers offers() {
-        return offers;
     }
 
     public Previews previews(Size lane) {
@@ -136,7 +134,7 @@ public final class Compactor {
                 return SideBySide.run(storage, this::nextSmallJob);
             }
             List<Job> jobs = dueJobs(lane).toList();
-            List<Job> offered = lane == Size.LARGE && offers.hasWorkers()
+            List<Job> offered = lane == Size.LARGE && board.hasWorkers()
                     ? jobs.stream()
                             .filter(Job::mergesFiles)
                             .limit(JOBS_OFFERED_AT_ONCE)
@@ -224,7 +222,7 @@ public final class Compactor {
                     isAwaited
                             ? Relayout.ofFiles(state.slot(), merge(windows.get(i), state.slot(), Cores.Priority.BULK))
                             : mergeFiles(windows.get(i), Cores.Priority.BULK)));
-            if (offers.hasWorkers()) {
+            if (board.hasWorkers()) {
                 storage.resources().cores().forEachBlocking(windows.size(), rewrite);
             } else {
                 IntStream.range(0, windows.size()).forEach(rewrite);
@@ -354,9 +352,20 @@ public final class Compactor {
     }
 
     private Rewrite merge(List<LiveRun> inputs, long bornSlot, Cores.Priority priority) {
-        return inputs.stream().mapToLong(LiveRun::liveRows).sum() > LARGE_ROWS
-                ? offers.merge(inputs, bornSlot, priority)
-                : Rewrite.merging(storage, inputs, bornSlot, priority);
+        long rows = inputs.stream().mapToLong(LiveRun::liveRows).sum();
+        if (rows > LARGE_ROWS) {
+            CompactionJob.Input job = new CompactionJob.Input(inputs);
+            RunRef output = board.run(
+                    CompactionJob.KIND,
+                    job,
+                    bornSlot,
+                    mergingHere,
+                    () -> CompactionJob.perform(job, bornSlot, storage, priority));
+            if (output.rows() == rows) {
+                return Rewrite.merged(storage, inputs, output);
+            }
+        }
+        return Rewrite.merging(storage, inputs, bornSlot, priority);
     }
 
     private Relayout mergeRecords(RecordKind shelf, List<DatedRun> inputs, Cores.Priority priority) {

@@ -30,7 +30,10 @@ public enum Envelope {
     DEAD_ROWS('D'),
     MERGE_PLAN('P'),
     TASK_RESULT('T'),
+    /** A compaction's job in formats 1 and 2. */
     COMPACTION('C'),
+    /** The input or the result of a background job. */
+    JOB('J'),
     USE('U'),
     WITNESS('W'),
     MARKER('K'),

@@ -3,12 +3,15 @@ package dev.ledgerline.core.merge;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Committer;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.commit.ReadCheck;
+import dev.ledgerline.core.job.Grant;
+import dev.ledgerline.core.job.Leases;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.plan.HeldCondition;
@@ -138,14 +141,13 @@ public final class MergeTracker {
         return open.isPresent() ? watch(open.get()).commit() : requireCommitted(state, id);
     }
 
-    /** A task for a worker, as an index into the merge's tasks, or null. */
-    public @Nullable Integer lease(RunId id) {
-        Watch watch = table.head().peek().merge(id).map(this::watch).orElse(null);
-        if (watch == null) {
-            return null;
-        }
-        watch.listResults();
-        return watch.leases.take(steadyMillis()).orElse(null);
+    /** A task of the oldest merge that has one for a worker. */
+    public Optional<Grant> lease() {
+        return table.head().peek().merges().stream()
+                .filter(Entry.MergeOpened::forWorkers)
+                .map(merge -> watch(merge).lease())
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     /** Returns whether there is such a task. */
@@ -225,6 +227,13 @@ public final class MergeTracker {
             this.objects = new MergeObjects(table.storage(), merge.id());
             this.leases = new Leases(merge.tasks(), steadyMillis());
             this.notes = new IdleNotes(table.storage().store(), merge.id(), startSlot, inherited.contains(merge.id()));
+        }
+
+        Optional<Grant> lease() {
+            listResults();
+            return leases.take(steadyMillis())
+                    .or(() -> leases.takeStraggler(steadyMillis()))
+                    .map(task -> new Grant(Lease.MERGE, merge.id(), task));
         }
 
         void renew(int task) {

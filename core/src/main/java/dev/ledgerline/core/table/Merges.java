@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
@@ -213,29 +212,12 @@ public final class Merges {
                 .finish();
     }
 
-    /** Keeps a task, of a merge or a compaction, with its worker for another {@link Lease#DURATION}. */
+    /** Keeps a task, of a merge or a background job, with its worker for another {@link Lease#DURATION}. */
     public void renewLease(String id, int task) {
         table.current();
         if (router.send(new Request.RenewLease(parse(id), task)) == Request.NOTHING) {
             throw LedgerlineException.notFound("There is no open task " + task + " of " + id + ".");
         }
-    }
-
-    Optional<Lease> lease() {
-        return recovery.around(this::takeLease);
-    }
-
-    private Optional<Lease> takeLease() {
-        for (Entry.MergeOpened merge : table.head().peek().merges()) {
-            long task = merge.forWorkers() ? router.send(new Request.TakeLease(merge.id())) : Request.NOTHING;
-            if (task != Request.NOTHING) {
-                JsonNode work =
-                        new MergeObjects(storage, merge.id()).plan().request().work();
-                return Optional.of(
-                        new Lease(table.name(), Lease.MERGE, merge.id().toString(), (int) task, work));
-            }
-        }
-        return Optional.empty();
     }
 
     /** The newest state, in which the merge is open or committed. */

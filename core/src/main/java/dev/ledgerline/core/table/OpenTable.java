@@ -4,14 +4,13 @@ import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.cluster.BackgroundJobs;
-import dev.ledgerline.core.cluster.CompactionLeases;
 import dev.ledgerline.core.cluster.CurrentLeader;
 import dev.ledgerline.core.cluster.Leader;
-import dev.ledgerline.core.cluster.LeaseGate;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.cluster.SharedJob;
+import dev.ledgerline.core.cluster.WorkerLeases;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.plan.Planner;
@@ -28,7 +27,6 @@ import dev.ledgerline.core.verify.Verifier;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a process keeps for one table. Requests reach it through a {@link Table}. Thread-safe. */
@@ -45,8 +43,7 @@ final class OpenTable {
     private final Feed feed;
     private final EarlyLookup earlyLookup;
     private final TableMaintenance maintenance;
-    private final CompactionLeases compactionLeases;
-    private final LeaseGate leaseGate;
+    private final WorkerLeases leases;
     private final SharedJob<VerifyReport> verification;
     private volatile @Nullable Measured measured;
 
@@ -75,8 +72,7 @@ final class OpenTable {
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
         this.earlyLookup = new EarlyLookup(table, keeper::isLocal);
         this.maintenance = new TableMaintenance(root, table, currentLeader, router, feed, recovery, keeper, peers);
-        this.compactionLeases = new CompactionLeases(table, router);
-        this.leaseGate = new LeaseGate(resources.platform()::nanoTime);
+        this.leases = new WorkerLeases(table, router, recovery);
         this.verification =
                 new SharedJob<>(resources.platform(), () -> IoClass.UPKEEP.call(() -> Verifier.verify(table)));
     }
@@ -136,14 +132,8 @@ final class OpenTable {
         return verification.run();
     }
 
-    /**
-     * A task for a worker. Merges come first, since someone is waiting for them.
-     *
-     * @param pause how long another coordinator is left alone after it had none
-     */
     Optional<Lease> lease(Duration pause) {
-        Supplier<Optional<Lease>> take = () -> merges(table).lease().or(compactionLeases::take);
-        return table.head().leads(table.head().peek()) ? take.get() : leaseGate.ask(pause, take);
+        return leases.take(pause);
     }
 
     Store root() {

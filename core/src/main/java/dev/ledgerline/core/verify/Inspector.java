@@ -63,6 +63,7 @@ public final class Inspector {
             case MERGE_PLAN -> MergePlan.class;
             case TASK_RESULT -> Change.class;
             case COMPACTION -> Snapshot.class;
+            case JOB -> Object.class;
             case CATALOG -> Catalog.contentOf(name);
             case USE, WITNESS, BACKUP, COPY_INDEX, INTENT, PREPARED, MESSAGE -> Object.class;
         };

@@ -7,16 +7,14 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.Peers;
-import dev.ledgerline.core.compaction.CompactionTask;
+import dev.ledgerline.core.compaction.CompactionJob;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.disk.TestResources;
-import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.MemoryStore;
 import java.util.ArrayList;
@@ -46,16 +44,15 @@ class WorkerCompactionTest {
             RunId id = RunId.parse(lease.orElseThrow().id());
             TableFixture.commit(table, Model.Edit.remove("f7"), true, CommitOptions.NONE);
             table.merges().renewLease(id.toString(), 0);
-            new CompactionTask(Storage.in(TableFixture.placement(store).logFolder(store), resources.resources()), id)
-                    .carryOut();
+            RunRef result =
+                    carryOut(Storage.in(TableFixture.placement(store).logFolder(store), resources.resources()), id);
 
             assertThat(checkpoint.get()).isEqualTo(2);
-            Change result = Envelope.TASK_RESULT.read(
-                    store, TableFixture.logFolder(store) + id.objectName("result-0"), Change.class);
+
             assertThat(table.read(At.newest()).files())
                     .singleElement()
                     .extracting(run -> run.run().ref())
-                    .isEqualTo(result.adds().get(0));
+                    .isEqualTo(result);
             assertThat(table.describe(At.newest()).liveFiles()).isEqualTo(FILES - 1);
             assertThat(table.verify().problems()).isEmpty();
         }
@@ -99,12 +96,20 @@ class WorkerCompactionTest {
                 ledger.lease().ifPresent(leases::add);
             }
             assertThat(leases).hasSize(2);
-            leases.forEach(lease -> new CompactionTask(table.log().storage(), RunId.parse(lease.id())).carryOut());
+            leases.forEach(lease -> carryOut(table.log().storage(), RunId.parse(lease.id())));
 
             assertThat(round.get()).isTrue();
             assertThat(table.read(At.newest()).files()).hasSize(2);
             assertThat(table.describe(At.newest()).liveFiles()).isEqualTo(128 * 5000);
         }
+    }
+
+    private static RunRef carryOut(Storage storage, RunId id) {
+        CompactionJob.KIND.carryOut(
+                storage.store(),
+                id,
+                input -> CompactionJob.perform(input, id.bornSlot(), storage, Cores.Priority.BULK));
+        return CompactionJob.KIND.result(storage.store(), id);
     }
 
     private static Table largeTable(Ledger ledger) {

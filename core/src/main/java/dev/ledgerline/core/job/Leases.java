@@ -1,4 +1,4 @@
-package dev.ledgerline.core.merge;
+package dev.ledgerline.core.job;
 
 import dev.ledgerline.api.Lease;
 import java.time.Duration;
@@ -9,11 +9,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Hands one merge's tasks to workers. Leases only save effort: they live in the sequencer's memory, and if they are
- * lost or wrong, two workers do one task and the first result counts. Thread-safe.
+ * Hands one job's tasks to workers. Leases only save effort: they live in the sequencer's memory, and if they are lost or
+ * wrong, two workers do one task and the first result counts. Times count from 1. Thread-safe.
  */
-final class Leases {
-    /** With nothing else to hand out, a task that has taken this long goes to a second worker too. */
+public final class Leases {
     private static final Duration STRAGGLER = Duration.ofSeconds(30);
 
     private final long[] grantedMillis;
@@ -22,7 +21,7 @@ final class Leases {
     private long activeMillis;
     private long listedMillis = Integer.MIN_VALUE;
 
-    Leases(int tasks, long nowMillis) {
+    public Leases(int tasks, long nowMillis) {
         this.grantedMillis = new long[tasks];
         this.expiresMillis = new long[tasks];
         this.missing = IntStream.range(0, tasks).boxed().toList();
@@ -30,13 +29,13 @@ final class Leases {
     }
 
     /** Whether the caller should list the results now. At most two callers a second are told so. */
-    synchronized boolean shouldList(long nowMillis) {
+    public synchronized boolean shouldList(long nowMillis) {
         boolean due = !missing.isEmpty() && nowMillis - listedMillis >= 500;
         listedMillis = due ? nowMillis : listedMillis;
         return due;
     }
 
-    synchronized void stillMissing(List<Integer> tasks, long nowMillis) {
+    public synchronized void stillMissing(List<Integer> tasks, long nowMillis) {
         if (tasks.size() < missing.size()) {
             missing = tasks;
             activeMillis = nowMillis;
@@ -44,18 +43,30 @@ final class Leases {
     }
 
     /** The tasks that were listed as having a result. */
-    synchronized IntStream finished() {
+    public synchronized IntStream finished() {
         Set<Integer> lacking = Set.copyOf(missing);
         return IntStream.range(0, grantedMillis.length).filter(task -> !lacking.contains(task));
     }
 
-    synchronized Optional<Integer> take(long nowMillis) {
-        Optional<Integer> task = missing.stream()
-                .filter(free -> expiresMillis[free] <= nowMillis)
-                .min(Comparator.comparingLong(free -> grantedMillis[free]))
-                .or(() -> missing.stream()
+    /** A task that nobody holds. */
+    public synchronized Optional<Integer> take(long nowMillis) {
+        return grant(
+                missing.stream()
+                        .filter(free -> !isHeld(free, nowMillis))
+                        .min(Comparator.comparingLong(free -> grantedMillis[free])),
+                nowMillis);
+    }
+
+    /** A task that has taken long, for a second worker. */
+    public synchronized Optional<Integer> takeStraggler(long nowMillis) {
+        return grant(
+                missing.stream()
                         .filter(slow -> nowMillis - grantedMillis[slow] > STRAGGLER.toMillis())
-                        .findFirst());
+                        .findFirst(),
+                nowMillis);
+    }
+
+    private Optional<Integer> grant(Optional<Integer> task, long nowMillis) {
         task.ifPresent(granted -> {
             grantedMillis[granted] = nowMillis;
             expiresMillis[granted] = nowMillis + Lease.DURATION.toMillis();
@@ -63,17 +74,21 @@ final class Leases {
         return task;
     }
 
-    synchronized void renew(int task, long nowMillis) {
+    public synchronized void renew(int task, long nowMillis) {
         grantedMillis[task] = grantedMillis[task] == 0 ? nowMillis : grantedMillis[task];
         expiresMillis[task] = nowMillis + Lease.DURATION.toMillis();
         activeMillis = nowMillis;
     }
 
-    synchronized int missing() {
+    synchronized boolean isHeld(int task, long nowMillis) {
+        return expiresMillis[task] > nowMillis;
+    }
+
+    public synchronized int missing() {
         return missing.size();
     }
 
-    synchronized long idleMillis(long nowMillis) {
+    public synchronized long idleMillis(long nowMillis) {
         return nowMillis - activeMillis;
     }
 }
