@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,7 +135,8 @@ public record TableSpec(
             fields.add(new Field(column.name(), column.shape().type(), true, metadata));
         }
         return TableDefinition.of(
-                fields, partitionColumns().stream().map(Column::name).toList());
+                        fields, partitionColumns().stream().map(Column::name).toList())
+                .withKeyColumns(Stream.ofNullable(keyColumn()).map(Column::name).toList());
     }
 
     /** In the schema's order. {@link Layout#NESTED} adds its depot at the end. */

@@ -1,7 +1,11 @@
 package dev.ledgerline.bench.synth;
 
+import dev.ledgerline.api.KeyHash;
+import dev.ledgerline.bench.model.Column;
 import dev.ledgerline.bench.model.FileEntry;
 import dev.ledgerline.bench.model.FileNames;
+import dev.ledgerline.bench.model.Journeys;
+import dev.ledgerline.bench.model.Shape;
 import dev.ledgerline.bench.model.Shipments;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.LongVector;
@@ -36,6 +40,7 @@ public final class RunGenerator {
     private final RowBatch removed = new RowBatch();
     private final PartitionFiller partitions;
     private final List<ColumnFiller> columns;
+    private final long[] hashes = new long[Journeys.IDS_PER_FILE];
     private final byte[] path = new byte[FileNames.MAX_PATH_BYTES];
 
     /** @param progress is told of the rows written */
@@ -93,11 +98,24 @@ public final class RunGenerator {
         }
     }
 
+    private void addKeys(int row, FileEntry entry) {
+        Column column = table.keyColumn();
+        if (column == null) {
+            return;
+        }
+        Shape shape = column.shape();
+        for (int i = 0; i < entry.idCount(); i++) {
+            hashes[i] = shape.isQuoted() ? KeyHash.of(shape.text(entry.id(i))) : KeyHash.of(entry.id(i));
+        }
+        added.setKeys(row, column.index(), hashes, entry.idCount());
+    }
+
     private void addStatistics(int firstRow, int count) {
         LongVector records = added.longs(StreamId.NUM_RECORDS);
         for (int i = 0; i < count; i++) {
             partitions.fill(firstRow + i, tile[i]);
             records.set(firstRow + i, tile[i].records());
+            addKeys(firstRow + i, tile[i]);
         }
         for (ColumnFiller column : columns) {
             column.fill(firstRow, tile, count);

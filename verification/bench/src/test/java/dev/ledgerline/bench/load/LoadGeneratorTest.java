@@ -14,6 +14,7 @@ import dev.ledgerline.bench.history.Observation;
 import dev.ledgerline.bench.history.RequestClass;
 import dev.ledgerline.bench.model.ActionText;
 import dev.ledgerline.bench.model.FileEntry;
+import dev.ledgerline.bench.model.Ids;
 import dev.ledgerline.bench.model.Layout;
 import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.bench.model.Schema;
@@ -90,9 +91,14 @@ class LoadGeneratorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"NESTED, PAYMENTS, false", "LONG, SHIPMENTS, true"})
-    void theLoadGetsRightAnswersFromTablesOfOtherShapes(Layout layout, Schema schema, boolean grown) {
-        TableSpec spec = new TableSpec(30_000, 10_000, 10_000, layout, 8, 5, 16_000, schema, false);
+    @CsvSource({
+        "NESTED, PAYMENTS, NARROW, false",
+        "LONG, SHIPMENTS, NARROW, true",
+        "HASHED, PAYMENTS, RANDOM, false",
+        "DATED, SHIPMENTS, ASCENDING, true"
+    })
+    void theLoadGetsRightAnswersFromTablesOfOtherShapes(Layout layout, Schema schema, Ids ids, boolean grown) {
+        TableSpec spec = new TableSpec(30_000, 10_000, 10_000, layout, 8, 5, 16_000, schema, false).withIds(ids);
         if (grown) {
             Growth.grow(spec.grownBy(500), client, TABLE);
         } else {
