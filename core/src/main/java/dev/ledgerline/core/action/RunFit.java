@@ -3,6 +3,7 @@ package dev.ledgerline.core.action;
 import com.fasterxml.jackson.core.JsonParser;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.EntryCursor;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Refuses a run of adds that was written for another table's columns, as its lines would be. Not thread-safe. */
@@ -22,6 +24,7 @@ public final class RunFit {
 
     private final ActionSchema schema;
     private final Set<StreamId> streams;
+    private final List<Integer> possibleKeys;
     private final PartitionParser partitions;
     private final Set<ByteBuffer> passed = new HashSet<>();
     private int keptBytes;
@@ -30,12 +33,19 @@ public final class RunFit {
         schema = ActionSchema.of(table);
         streams = new HashSet<>(schema.streams());
         streams.add(StreamId.SUSPECTS);
+        possibleKeys = table.leaves().stream()
+                .filter(leaf -> leaf.type().canBeKey())
+                .map(Leaf::ordinal)
+                .toList();
         partitions = new PartitionParser(schema, new Slots(schema, new RowBatch()));
     }
 
     public void checkStreams(Run run) {
         if (!streams.containsAll(run.streams())) {
             throw misfit("It has statistics or partition values of columns that this table lacks.");
+        }
+        if (!run.keys().columns().allMatch(possibleKeys::contains)) {
+            throw misfit("It has keys of columns that this table lacks.");
         }
     }
 

@@ -2,8 +2,10 @@ package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.run.RunRef;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a release must know, beyond the format's version, to use a table. One that names an unknown feature for readers
@@ -14,13 +16,33 @@ import java.util.Set;
  */
 public record Features(
         @Tag("r") List<String> readers, @Tag("w") List<String> writers) {
-    /** Those that this release knows. Format 3 began with none. */
-    private static final Set<String> KNOWN = Set.of();
+    /** For readers: runs have key indexes, by which plans leave files out. */
+    private static final String KEYS = "keys";
+
+    /** Those that this release knows. */
+    private static final Set<String> KNOWN = Set.of(KEYS);
 
     public static final Features NONE = new Features(List.of(), List.of());
 
     public Features {
         require(readers, "read");
+    }
+
+    /** The entries, after one that names a feature if they are the first to use it. */
+    public List<Entry> announcedFor(List<Entry> entries) {
+        if (readers.contains(KEYS) || entries.stream().noneMatch(Features::hasKeys)) {
+            return entries;
+        }
+        Features more =
+                new Features(Stream.concat(readers.stream(), Stream.of(KEYS)).toList(), writers);
+        return Stream.concat(Stream.of(new Entry.FeaturesRequired(more)), entries.stream())
+                .toList();
+    }
+
+    private static boolean hasKeys(Entry entry) {
+        return entry instanceof Entry.KeysFilled
+                || (entry instanceof Entry.Commit commit
+                        && commit.change().adds().stream().anyMatch(RunRef::hasKeys));
     }
 
     public boolean isWritable() {

@@ -53,7 +53,8 @@ final class Draft {
         tickets.add(ticket);
         try {
             ticket.bounced = ticket.mayBounce && !ticket.proposal.isPreparedFor(state);
-            List<Entry> decided = ticket.bounced ? List.of() : ticket.proposal.decide(state);
+            List<Entry> decided =
+                    ticket.bounced ? List.of() : state.features().announcedFor(ticket.proposal.decide(state));
             TableState next = state;
             long nextBytes = bytes;
             for (Entry entry : decided) {

@@ -3,6 +3,7 @@ package dev.ledgerline.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.keys.KeyObjects;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.replay.RootName;
@@ -74,6 +75,10 @@ final class Damage {
         }
         String victim = world.pick(rebuildable.subList(Math.max(0, rebuildable.size() - RECENT), rebuildable.size()));
         List<String> names = objects.list(world.truth.folder() + victim, "", 1);
+        List<String> keys = objects.list(world.truth.folder() + victim + KeyObjects.SUFFIX, "", 1);
+        if (!keys.isEmpty() && world.random.nextBoolean()) {
+            names = keys;
+        }
         if (names.isEmpty() || neededByFloor.contains(victim) || !spoiled.add(victim)) {
             return;
         }

@@ -41,8 +41,8 @@ record Scenario(
         COLD_CACHE
     }
 
-    static Scenario draw(Random random) {
-        TableDefinition table = TableFixture.DEFINITION
+    static Scenario draw(Random random, boolean hasKeys) {
+        TableDefinition table = (hasKeys ? TableFixture.KEYED : TableFixture.DEFINITION)
                 .withCheckpointInterval(oneOf(random, 1, 2, 3, 5, 8))
                 .withRetention(Duration.ofSeconds(oneOf(random, 1, 1, 3, 8, 1800, 604_800)))
                 .withKeyRetention(Duration.ofHours(3));

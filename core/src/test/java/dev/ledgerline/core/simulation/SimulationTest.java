@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code -Dseeds=1-10000} runs other seeds. One seed alone also prints its trace. */
+/** {@code -Dseeds=1-10000} runs other seeds. One seed alone also prints its trace. Most seeds above 100 have a key column. */
 class SimulationTest {
-    private static final String SEEDS = System.getProperty("seeds", "1-100");
+    private static final String SEEDS = System.getProperty("seeds", "1-125");
     private static final int SEEDS_AT_ONCE = Math.max(1, Runtime.getRuntime().availableProcessors() / 6);
 
     @Test

@@ -8,9 +8,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /** What a table should hold at each version: a map from path to size, copied for every commit. */
 public final class Model {
+    public static final int SHIPMENTS = 23;
+
     private final List<Map<String, Long>> versions = new ArrayList<>(List.of(Map.of()));
     private long nextSize = 1;
 
@@ -28,12 +31,22 @@ public final class Model {
             StringBuilder lines = new StringBuilder();
             adds.forEach((path, size) -> lines.append(String.format(
                     "{\"add\":{\"path\":\"%s\",\"size\":%d,\"dataChange\":%b,\"stats\":{\"numRecords\":1,"
-                            + "\"minValues\":{\"id\":%2$d},\"maxValues\":{\"id\":%2$d}}}}%n",
-                    path, size, dataChange)));
+                            + "\"minValues\":{\"id\":%2$d},\"maxValues\":{\"id\":%2$d}},\"keys\":{\"shipment\":%4$s}}}%n",
+                    path, size, dataChange, shipments(size))));
             removes.forEach(path -> lines.append(
                     String.format("{\"remove\":{\"path\":\"%s\",\"dataChange\":%b}}%n", path, dataChange)));
             return lines.toString().getBytes(StandardCharsets.UTF_8);
         }
+    }
+
+    /** The keys of a file, if the table has the column {@code shipment}. Some files have none, and some an empty list. */
+    public static List<Long> shipments(long size) {
+        return size % 7 == 0
+                ? null
+                : LongStream.range(0, size % 5)
+                        .map(i -> (size + i * i) % SHIPMENTS)
+                        .boxed()
+                        .toList();
     }
 
     public Model copy() {

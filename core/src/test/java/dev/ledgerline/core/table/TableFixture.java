@@ -26,6 +26,7 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Store;
 import java.io.ByteArrayInputStream;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,10 @@ public final class TableFixture implements AutoCloseable {
     public static final String NAME = "t";
     public static final TableDefinition DEFINITION =
             TableDefinition.of(List.of(Field.of("id", DataType.Primitive.LONG)), List.of());
+
+    public static final TableDefinition KEYED = DEFINITION
+            .withColumns(List.of(Field.of("shipment", DataType.Primitive.LONG)))
+            .withKeyColumns(List.of("shipment"));
 
     public final Model model = new Model();
     public final MemoryStore store = new MemoryStore();
@@ -109,7 +114,7 @@ public final class TableFixture implements AutoCloseable {
                 store.apply(change.adds()), store.apply(change.removes()), change.dataChange(), change.digest());
     }
 
-    /** The sizes, by path, of the files in a plan. Fails if a path comes twice. */
+    /** The sizes, by path, of the files in a plan. Fails if a path comes twice, or if a plan by key disagrees with that of all files. */
     public static Map<String, Long> plan(Ledger ledger, View view, Condition where, KeyRange range) {
         Map<String, Long> files = new ConcurrentHashMap<>();
         ledger.planner().forEach(view.files(), where, range, selection -> {
@@ -117,6 +122,18 @@ public final class TableFixture implements AutoCloseable {
                 assertThat(files.put(entry.path(), entry.size())).isNull();
             }
         });
+        if (where == Condition.ALL && view.definition().column("shipment").isPresent()) {
+            long shipment = view.version() % Model.SHIPMENTS;
+            boolean isKey = view.definition().keyColumns().contains("shipment");
+            Map<String, Long> holders = new HashMap<>(files);
+            holders.values()
+                    .removeIf(size -> isKey
+                            && Model.shipments(size) != null
+                            && !Model.shipments(size).contains(shipment));
+            assertThat(plan(ledger, view, Condition.parse("shipment = " + shipment, view.definition()), range))
+                    .as("shipment %d at version %d", shipment, view.version())
+                    .isEqualTo(holders);
+        }
         return files;
     }
 

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The columns that conditions search. A value is a count of steps, which each column spells in its own type without
@@ -17,7 +20,9 @@ public enum Column {
     WEIGHT_KG("double"),
     PRICE("decimal(12,2)"),
     /** Follows arrival, so the bounds of whole runs prune it. The others need an index. */
-    EVENT_TIME("timestamp");
+    EVENT_TIME("timestamp"),
+    /** The key column. */
+    PARCEL_ID("long");
 
     /** How many values a column has, unless it follows arrival. */
     public static final int VALUES = 1_000_000;
@@ -54,10 +59,25 @@ public enum Column {
         return minimum(file) + file.size() % (wide ? VALUES / 3 : USUAL_SPAN);
     }
 
+    /** A few values, both bounds among them. One file in eight comes without, and one in fifty has only nulls. */
+    public Optional<List<Long>> keys(DataFile file) {
+        if (this != PARCEL_ID || file.draw(-2, 8) == 0) {
+            return Optional.empty();
+        }
+        long span = maximum(file) - minimum(file);
+        return Optional.of(
+                file.draw(-3, 50) == 0
+                        ? List.of()
+                        : Stream.of(span, 0L, span / 2, span / 3)
+                                .distinct()
+                                .map(step -> minimum(file) + step)
+                                .toList());
+    }
+
     public JsonNode json(long step) {
         JsonNodeFactory nodes = JsonNodeFactory.instance;
         return switch (this) {
-            case SHIPMENT_ID -> nodes.numberNode(step);
+            case SHIPMENT_ID, PARCEL_ID -> nodes.numberNode(step);
             case TRACKING_NO -> nodes.textNode("HARROWGATE-" + (100L * VALUES + step));
             case WEIGHT_KG -> nodes.numberNode((step - VALUES / 2) / 8.0);
             case PRICE -> nodes.numberNode(BigDecimal.valueOf(step - VALUES / 4, 2));

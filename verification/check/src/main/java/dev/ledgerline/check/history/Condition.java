@@ -1,6 +1,7 @@
 package dev.ledgerline.check.history;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** One day or {@link #ANY_DAY}, and terms of which {@code any} one has to hold, or else all. */
@@ -12,7 +13,11 @@ public record Condition(int day, List<Term> terms, boolean any) {
     /** A range with both ends included. */
     public record Term(Column column, long first, long last) {
         boolean mayMatch(DataFile file) {
-            return column.minimum(file) <= last && column.maximum(file) >= first;
+            Optional<List<Long>> keys = first == last ? column.keys(file) : Optional.empty();
+            if (keys.isPresent()) {
+                return keys.get().contains(first);
+            }
+            return !file.hasStatistics() || (column.minimum(file) <= last && column.maximum(file) >= first);
         }
 
         String sql() {
@@ -39,9 +44,7 @@ public record Condition(int day, List<Term> terms, boolean any) {
         if (day != ANY_DAY && day != file.day()) {
             return false;
         }
-        if (!file.hasStatistics()) {
-            return true;
-        }
+
         for (Term term : terms) {
             if (term.mayMatch(file) == any) {
                 return any;

@@ -15,6 +15,7 @@ import dev.ledgerline.check.history.Question.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /**
  * Reads of every size and age. Thread-safe.
@@ -74,7 +75,8 @@ record Analyst(Table table, Random random, boolean fitsWithStatistics) {
         for (JsonNode term : reply.last().path("terms")) {
             if (term.path("indexesUsed").asInt() > 0) {
                 table.recorder()
-                        .add(new Reached("index on " + term.path("column").asText()));
+                        .add(new Reached((term.path("judgedOn").asText().equals("keys") ? "keys of " : "index on ")
+                                + term.path("column").asText()));
             }
         }
     }
@@ -120,7 +122,14 @@ record Analyst(Table table, Random random, boolean fitsWithStatistics) {
 
     private Condition narrowCondition() {
         Column column = anyColumn();
-        return switch (random.nextInt(9)) {
+        return switch (random.nextInt(12)) {
+            case 9 -> Condition.of(random.nextBoolean() ? Condition.ANY_DAY : random.nextInt(DataFile.DAYS), parcel());
+            case 10 ->
+                new Condition(
+                        Condition.ANY_DAY,
+                        Stream.generate(this::parcel).limit(20).toList(),
+                        true);
+            case 11 -> new Condition(Condition.ANY_DAY, List.of(parcel(), term(column, 500)), random.nextBoolean());
             case 0, 1 -> Condition.of(Condition.ANY_DAY, term(column, 0));
             case 2, 3 -> Condition.of(Condition.ANY_DAY, term(column, 2_000));
             case 4, 5 -> Condition.of(random.nextInt(DataFile.DAYS), term(column, 20_000));
@@ -138,6 +147,10 @@ record Analyst(Table table, Random random, boolean fitsWithStatistics) {
         long first = random.nextBoolean() ? column.minimum(file) : column.maximum(file);
         // Times are denser than other values.
         return new Term(column, first, first + (column == Column.EVENT_TIME ? steps / 100 : steps));
+    }
+
+    private Term parcel() {
+        return term(Column.PARCEL_ID, 0);
     }
 
     private Column anyColumn() {

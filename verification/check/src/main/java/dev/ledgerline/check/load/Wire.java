@@ -21,6 +21,7 @@ final class Wire {
         ObjectNode table =
                 JSON.createObjectNode().put("checkpointInterval", 100).put("retention", retention.toString());
         table.putArray("partitionBy").add("event_date");
+        table.putArray("keyColumns").add(Column.PARCEL_ID.field());
         ArrayNode schema = table.putArray("schema");
         schema.addObject().put("name", "event_date").put("type", "date");
         schema.addObject().put("name", "carrier").put("type", "string");
@@ -51,6 +52,9 @@ final class Wire {
     private static ObjectNode entry(DataFile file) {
         ObjectNode entry = JSON.createObjectNode().put("path", file.path()).put("size", file.size());
         entry.set("partitionValues", partitionValues(file));
+        Column.PARCEL_ID
+                .keys(file)
+                .ifPresent(keys -> keys.forEach(entry.putObject("keys").putArray(Column.PARCEL_ID.field())::add));
         return file.hasStatistics() ? entry.set("stats", statistics(file)) : entry;
     }
 
