@@ -75,6 +75,18 @@ final class LoadOptions {
                     "Multiply every rate for the middle third, with clients that give up after 2 s; 0 is off" + DEFAULT)
     private double overload;
 
+    @Option(names = "--uniform-keys", description = "Ask for every identifier, time and day equally often.")
+    private boolean uniformKeys;
+
+    @Option(
+            names = "--stats-share",
+            paramLabel = "SHARE",
+            description = "Small plans with statistics, from 0 to 1" + DEFAULT)
+    private double statsShare;
+
+    @Option(names = "--costly-clients", paramLabel = "N", description = "Clients that repeat costly plans" + DEFAULT)
+    private int costlyClients;
+
     LoadOptions(LoadSettings defaults) {
         overload = defaults.overload();
         warmUp = defaults.warmUp();
@@ -109,6 +121,7 @@ final class LoadOptions {
                 mergeTasks,
                 upload,
                 Profile.DIRECTORY,
-                overload);
+                overload,
+                new LoadSettings.Mix(uniformKeys, statsShare, costlyClients));
     }
 }

@@ -35,7 +35,25 @@ public record LoadSettings(
         int mergeTasks,
         boolean upload,
         Profile profile,
-        double overload) {
+        double overload,
+        Mix mix) {
+    /**
+     * What the analysts ask.
+     *
+     * @param uniformKeys whether every identifier, time and day is as likely as any other
+     * @param statsShare of the small plans, those that ask for statistics
+     * @param costlyClients how many more clients each repeat costly plans without pause
+     */
+    public record Mix(boolean uniformKeys, double statsShare, int costlyClients) {
+        public static final Mix USUAL = new Mix(false, 0, 0);
+
+        public Mix {
+            if (!(statsShare >= 0 && statsShare <= 1) || costlyClients < 0) {
+                throw LedgerlineException.badRequest(
+                        "--stats-share must be from 0 to 1, and --costly-clients must not be negative.");
+            }
+        }
+    }
 
     /** What commits remove. */
     public enum Removals {
@@ -70,6 +88,7 @@ public record LoadSettings(
                     "--overload must be from 1 to " + MOST_OVERLOAD + ", and needs finite rates.");
         }
         profile = Objects.requireNonNullElse(profile, Profile.DIRECTORY); // Older histories name none.
+        mix = Objects.requireNonNullElse(mix, Mix.USUAL);
     }
 
     /** On a directory, with no overload. */
@@ -106,7 +125,8 @@ public record LoadSettings(
                 mergeTasks,
                 upload,
                 Profile.DIRECTORY,
-                0);
+                0,
+                Mix.USUAL);
     }
 
     public static LoadSettings mainJob(Duration warmUp, Duration duration) {
@@ -195,7 +215,8 @@ public record LoadSettings(
                 mergeTasks,
                 upload,
                 profile,
-                overload);
+                overload,
+                mix);
     }
 
     public Duration total() {

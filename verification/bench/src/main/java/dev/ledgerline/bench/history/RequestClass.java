@@ -15,6 +15,8 @@ public enum RequestClass {
     WHOLE_DAY,
     OLDER_VERSION,
     COMMIT,
+    /** A long list of identifiers, or thousands of scattered files with their statistics. */
+    COSTLY,
     MERGE_PLAN,
     /** Fetching a task's files, rewriting them and handing in the result. */
     MERGE_TASK,

@@ -38,7 +38,7 @@ final class Analysts {
         this.shard = shard;
         this.threads = threads;
         this.settings = session.settings();
-        this.queries = new Queries(session.model());
+        this.queries = new Queries(session.model(), settings.mix().uniformKeys());
         this.windows = new Windows(session.model().spec());
         this.baseVersion = session.newestVersion();
     }
@@ -48,7 +48,7 @@ final class Analysts {
                 Hashes.of(session.model().spec().seed() + session.workload().firstCommit(), shard.index()));
         return List.of(
                 Double.isInfinite(settings.smallPlanRate())
-                        ? withoutPause(seeds.split())
+                        ? withoutPause(settings.writers(), seeds.split(), this::planSmall)
                         : atRandom(settings.smallPlanRate(), seeds.split(), this::planSmall),
                 atRandom(settings.auditRate(), seeds.split(), this::audit),
                 evenly(
@@ -59,12 +59,26 @@ final class Analysts {
                 evenly(
                         settings.dayPlanRate(),
                         seeds.split(),
-                        (random, due) -> planLarge(RequestClass.WHOLE_DAY, queries.wholeDay(random), due)));
+                        (random, due) -> planLarge(RequestClass.WHOLE_DAY, queries.wholeDay(random), due)),
+                withoutPause(settings.mix().costlyClients(), seeds.split(), this::planCostly));
     }
 
     private void planSmall(RandomGenerator random, long dueMicros) {
         RequestClass type = smallClass(random);
-        session.plan(type, smallQuery(type, random), PlanFormat.JSON_LINES, dueMicros);
+        Query query = smallQuery(type, random);
+        if (random.nextDouble() < settings.mix().statsShare()) {
+            session.planWithStats(type, query, dueMicros);
+        } else {
+            session.plan(type, query, PlanFormat.JSON_LINES, dueMicros);
+        }
+    }
+
+    private void planCostly(RandomGenerator random, long dueMicros) {
+        if (random.nextInt(3) == 0) {
+            session.planWithStats(RequestClass.COSTLY, queries.rangeOrPrefix(random), dueMicros);
+        } else {
+            session.plan(RequestClass.COSTLY, queries.longList(random), PlanFormat.JSON_LINES, dueMicros);
+        }
     }
 
     private void planLarge(RequestClass type, Query query, long dueMicros) {
@@ -92,15 +106,15 @@ final class Analysts {
         return type.smallQuery(queries, random, session.newestPosition());
     }
 
-    private Runnable withoutPause(SplittableRandom seeds) {
-        List<SplittableRandom> analysts = seeds.splits(shard.shareOf(settings.writers()).length)
+    private Runnable withoutPause(int clients, SplittableRandom seeds, Question question) {
+        List<SplittableRandom> analysts = seeds.splits(shard.shareOf(clients).length)
                 .map(SplittableRandom.class::cast)
                 .toList();
         long endMicros = settings.total().toMillis() * 1_000;
         return () -> Threads.forEach("analyst", analysts.size(), analysts.size(), analyst -> {
             session.sleepUntil(0);
             for (long now = session.nowMicros(); now < endMicros; now = session.nowMicros()) {
-                planSmall(analysts.get(analyst), now);
+                question.ask(analysts.get(analyst), now);
             }
         });
     }

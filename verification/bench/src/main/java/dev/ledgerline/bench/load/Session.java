@@ -196,6 +196,11 @@ public final class Session implements AutoCloseable {
         return record(type, 0, query, dueMicros, newestVersion(), () -> read(query, request, format));
     }
 
+    Observation planWithStats(RequestClass type, Query query, long dueMicros) {
+        PlanRequest request = PlanRequest.where(sql(query)).withStats(true);
+        return record(type, 0, query, dueMicros, newestVersion(), () -> read(query, request, PlanFormat.JSON_LINES));
+    }
+
     Observation planAt(long version, Query query, long dueMicros) {
         PlanRequest request = PlanRequest.where(sql(query)).at(At.version(version));
         return record(

@@ -13,6 +13,7 @@ public final class Queries {
     private static final long MINUTE_MILLIS = 60_000;
     private static final long LAST_DAY = Arrivals.FIRST_DAY + Arrivals.DAYS - 1;
     private static final long POPULAR_KEYS = 10_000_000;
+    private static final int LISTED_VALUES = 1_000;
     private static final long WIDEST_RANGE_SLOTS = 8_192;
     /** Leaves some of the 10,000 to chance. */
     private static final long SMALL_PLAN_FILES = 9_600;
@@ -20,11 +21,18 @@ public final class Queries {
     public static final int SETTLED_DAYS = 14;
 
     private final Shipments table;
+    private final boolean uniformKeys;
     private final long rows;
     private final long widestRangeSlots;
     private final long minuteMillis;
 
     public Queries(Shipments table) {
+        this(table, false);
+    }
+
+    /** @param uniformKeys in place of the Zipf law */
+    public Queries(Shipments table, boolean uniformKeys) {
+        this.uniformKeys = uniformKeys;
         this.table = table;
         TableSpec spec = table.spec();
         this.rows = spec.rows();
@@ -61,7 +69,7 @@ public final class Queries {
     /** One to three minutes of {@code event_time}, or less in a large table, before the file at {@code newestPosition} arrived. */
     public Query minutes(RandomGenerator random, long newestPosition) {
         long now = table.arrivals().arrivalMillis(newestPosition) / MINUTE_MILLIS;
-        long end = (now + 1 - zipf(random, Arrivals.DAYS * 24 * 60 - 3)) * MINUTE_MILLIS;
+        long end = (now + 1 - rank(random, Arrivals.DAYS * 24 * 60 - 3)) * MINUTE_MILLIS;
         return Query.range(Columns.EVENT_TIME, end - (1 + random.nextInt(3)) * minuteMillis, end - 1);
     }
 
@@ -78,6 +86,15 @@ public final class Queries {
                 : narrowRange(key, WIDEST_RANGE_SLOTS * Arrivals.DAYS);
         long day = recentDay(random);
         return other.onDays(day, day);
+    }
+
+    /** A thousand values of {@code shipment_id} or {@code tracking_no}, from all over their range. */
+    public Query longList(RandomGenerator random) {
+        boolean ofNumbers =
+                !table.has(Columns.TRACKING_NO) || (random.nextBoolean() && !table.isScattered(Columns.SHIPMENT_ID));
+        long step = Math.max(2, rows * NarrowValues.SLOT_WIDTH / LISTED_VALUES);
+        return Query.list(
+                ofNumbers ? Columns.SHIPMENT_ID : Columns.TRACKING_NO, random.nextLong(step), step, LISTED_VALUES);
     }
 
     /** The hour before the file at {@code newestPosition} arrived, and anything since. */
@@ -148,11 +165,15 @@ public final class Queries {
     }
 
     private long popularKey(RandomGenerator random, int family) {
-        return Hashes.of(Hashes.of(table.spec().seed(), -family), zipf(random, POPULAR_KEYS));
+        return Hashes.of(Hashes.of(table.spec().seed(), -family), rank(random, POPULAR_KEYS));
     }
 
-    private static long recentDay(RandomGenerator random) {
-        return LAST_DAY + 1 - zipf(random, Arrivals.DAYS);
+    private long recentDay(RandomGenerator random) {
+        return LAST_DAY + 1 - rank(random, Arrivals.DAYS);
+    }
+
+    private long rank(RandomGenerator random, long ranks) {
+        return uniformKeys ? 1 + random.nextLong(ranks) : zipf(random, ranks);
     }
 
     /** A rank from 1 to {@code ranks}, with a chance close to inversely proportional to it. */

@@ -3,25 +3,36 @@ package dev.ledgerline.bench.model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * A condition of the benchmark: a range of one queried column, within a range of days. Bounds are inclusive and in
  * the model's units (see {@link Shape}).
  *
  * @param columnIndex with {@code event_date} here, only the days count
+ * @param step if not 0, only the values at this distance from one another count, from {@code low} on
  */
-public record Query(int columnIndex, long low, long high, long firstDay, long lastDay) {
+public record Query(int columnIndex, long low, long high, long firstDay, long lastDay, long step) {
     /** An upper bound that leaves a range open. */
     public static final long OPEN = 1L << 60;
 
     public static final Query ALL = new Query(Columns.EVENT_DATE.index(), 0, OPEN, 0, OPEN);
+
+    public Query(int columnIndex, long low, long high, long firstDay, long lastDay) {
+        this(columnIndex, low, high, firstDay, lastDay, 0);
+    }
+
+    public static Query list(Column column, long first, long step, int values) {
+        return new Query(column.index(), first, first + step * (values - 1), 0, OPEN, step);
+    }
 
     public static Query range(Column column, long low, long high) {
         return new Query(column.index(), low, high, 0, OPEN);
     }
 
     public Query onDays(long first, long last) {
-        return new Query(columnIndex, low, high, first, last);
+        return new Query(columnIndex, low, high, first, last, step);
     }
 
     public Column column() {
@@ -38,7 +49,11 @@ public record Query(int columnIndex, long low, long high, long firstDay, long la
         if (lastDay != OPEN) {
             terms.add(term(schema.counterpart(Columns.EVENT_DATE), firstDay, lastDay));
         }
-        if (column().shape() != Shape.EVENT_DATE) {
+        if (step != 0) {
+            Column listed = schema.counterpart(column());
+            terms.add(values().mapToObj(value -> literal(listed.shape(), value))
+                    .collect(Collectors.joining(", ", listed.name() + " IN (", ")")));
+        } else if (column().shape() != Shape.EVENT_DATE) {
             terms.add(term(schema.counterpart(column()), low, high));
         }
         return String.join(" AND ", terms);
@@ -55,7 +70,15 @@ public record Query(int columnIndex, long low, long high, long firstDay, long la
             return false;
         }
         entry.select(column());
-        return !entry.hasBounds() || (entry.maximum() >= low && entry.minimum() <= high);
+        if (!entry.hasBounds()) {
+            return true;
+        }
+        long least = Math.max(low, entry.minimum());
+        return least + (step == 0 ? 0 : Math.floorMod(low - least, step)) <= Math.min(high, entry.maximum());
+    }
+
+    private LongStream values() {
+        return LongStream.iterate(low, value -> value <= high, value -> value + step);
     }
 
     /** Visits, once each, the positions below {@code limit} that a plan must hold if they are live, in time close to their number. */
@@ -85,7 +108,11 @@ public record Query(int columnIndex, long low, long high, long firstDay, long la
 
     private void forEachNear(Shipments table, long limit, LongConsumer visitor) {
         Arrivals arrivals = table.arrivals();
-        if (column().shape() == Shape.EVENT_TIME) {
+        if (step != 0) {
+            LongStream.Builder near = LongStream.builder();
+            values().forEach(value -> range(column(), value, value).forEachNear(table, limit, near));
+            near.build().distinct().forEach(visitor);
+        } else if (column().shape() == Shape.EVENT_TIME) {
             arrivals.forEachNear(Math.max(low, startMillis()), Math.min(high, endMillis()), limit, visitor);
         } else if (column().shape() != Shape.WEIGHT) {
             table.narrowValues(column()).forEachNear(low, high, limit, visitor);

@@ -33,6 +33,7 @@ class ShipmentsTest {
                     queries.rangeOrPrefix(random),
                     queries.minutes(random, limit),
                     queries.dayAndColumn(random),
+                    queries.longList(random),
                     queries.wholeDay(random)));
         }
         FileEntry entry = new FileEntry(table);
