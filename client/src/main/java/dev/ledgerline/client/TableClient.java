@@ -7,6 +7,7 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.KeySetInfo;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
@@ -283,6 +284,16 @@ public final class TableClient {
 
     private void drop(Request drop) {
         routes.change(drop, true, request -> transport.send(request, Response::status));
+    }
+
+    /** Stores any number of a column's values for at least an hour. The reply has the condition that uses them. */
+    public KeySetInfo keySet(String column, KeySource keys) {
+        // A copy whose reply is lost changes nothing, so it is repeated as a read is.
+        return transport.send(
+                routes.read("POST", "/key-sets")
+                        .query("column", column)
+                        .body(PlanFormat.JSON_LINES.mediaType(), out -> KeyLines.write(keys, out)),
+                KeySetInfo.class);
     }
 
     /** Plans a merge. Its tasks and its commit are reached through {@link #merge}. */

@@ -36,6 +36,7 @@ class ArchitectureTest {
             "plan",
             "catalog",
             "snapshot",
+            "keyset",
             "log",
             "state",
             "replay",

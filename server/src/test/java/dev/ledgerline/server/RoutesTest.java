@@ -132,6 +132,39 @@ class RoutesTest {
     }
 
     @Test
+    void aKeySetOfSeveralSlicesServesPlansSplitsExplanationsAndMerges() {
+        String table = served.create("keyed");
+        served.commit(table, adds(0, 100));
+        StringBuilder keys = new StringBuilder();
+        for (int key = 0; key < 3_000_000; key += 10) {
+            keys.append(key).append('\n');
+        }
+
+        JsonNode set = served.send("POST " + table + "/key-sets?column=id", keys.toString())
+                .expect(201)
+                .json();
+
+        assertThat(set.get("keys").asLong()).isEqualTo(300_000);
+        String where = "{\"where\":" + set.get("where");
+        List<String> planned =
+                served.send("POST " + table + "/files", where + "}").paths();
+        assertThat(planned).hasSize(10).contains(Served.path(90));
+        for (String route : List.of("/splits", "/explain")) {
+            assertThat(served.send("POST " + table + route, where + "}")
+                            .json()
+                            .get("files")
+                            .asLong())
+                    .isEqualTo(10);
+        }
+        String merge = served.send("POST " + table + "/merges", where + ",\"tasks\":1}")
+                .json()
+                .get("id")
+                .asText();
+        assertThat(served.get(table + "/merges/" + merge + "/tasks/0").paths()).hasSameElementsAs(planned);
+        served.send("POST " + table + "/key-sets", "1").problem(400, "bad_request");
+    }
+
+    @Test
     void aMergeCommitsOnceWhenEveryTaskHasAResult() {
         String table = served.create("merged");
         served.commit(table, adds(0, 30));

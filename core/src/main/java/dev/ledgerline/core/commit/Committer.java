@@ -333,7 +333,7 @@ public final class Committer {
         private ReadCheck startReadCheck(long readVersion) {
             TableState head = table.current();
             table.versions().requireRetained(head, readVersion);
-            try (HeldCondition where = planner.parse(options.where(), head.definition())) {
+            try (HeldCondition where = planner.parse(options.where(), ReadCheck.columnsOf(table, head, readVersion))) {
                 releaseReadMemory();
                 Allowance.Share memory = planner.holdSelection(
                         ReadCheck.mostBytes(table.at(head, readVersion).files()) + where.retainedBytes());

@@ -1,10 +1,14 @@
 package dev.ledgerline.core.commit;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.plan.Planner;
+import dev.ledgerline.core.plan.Selection;
 import dev.ledgerline.core.replay.Versions;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.LiveRun;
@@ -21,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -52,15 +57,22 @@ public final class ReadCheck {
         this.serializable = serializable;
     }
 
+    /**
+     * What the condition of a read is bound to: the newest columns, and the key columns of the version that was read, so
+     * that no later alter changes which files it planned.
+     */
+    public static TableDefinition columnsOf(TableLog table, TableState head, long readVersion) {
+        List<String> keyColumns = table.at(head, readVersion).definition().keyColumns();
+        TableDefinition newest = head.definition();
+        return keyColumns.equals(newest.keyColumns()) ? newest : newest.withKeyColumns(keyColumns);
+    }
+
     /** For a write that read the files of {@code readVersion} that may match {@code where}. */
     public static ReadCheck ofPlan(
             TableLog table, Planner planner, TableState head, long readVersion, Condition where, boolean serializable) {
         ReadCheck check = new ReadCheck(table, planner, readVersion, where, serializable);
-        Snapshot files = table.at(head, readVersion).files().forPlans();
-        List<RoaringBitmap> selected = planner.select(table.storage().open(files), where);
-        for (int i = 0; i < selected.size(); i++) {
-            check.plan(files.runs().get(i).ref(), selected.get(i));
-        }
+        check.select(table.storage().open(table.at(head, readVersion).files().forPlans()))
+                .forEach(found -> check.plan(found.run().ref(), found.rows()));
         return check;
     }
 
@@ -195,6 +207,15 @@ public final class ReadCheck {
     }
 
     private boolean mayMatch(List<RunRef> adds) {
-        return planner.select(storage.openWhole(adds), where).stream().anyMatch(rows -> !rows.isEmpty());
+        return !select(storage.openWhole(adds)).isEmpty();
+    }
+
+    private List<Selection> select(List<MaskedRun> files) {
+        List<MaskedRun> narrowed = new KeySets(storage, planner).narrow(files, where);
+        List<RoaringBitmap> rows = planner.select(narrowed, where);
+        return IntStream.range(0, rows.size())
+                .filter(i -> !rows.get(i).isEmpty())
+                .mapToObj(i -> new Selection(narrowed.get(i).run(), rows.get(i)))
+                .toList();
     }
 }

@@ -60,6 +60,9 @@ final class Binder {
             return startsWith(truth, startsWith);
         } else if (expression instanceof Expression.IsNull isNull) {
             return isNull(truth, isNull.column());
+        } else if (expression instanceof Expression.InKeySet) {
+            throw LedgerlineException.badRequest(
+                    "A KEY_SET cannot stand under OR or NOT. Join it to other terms with AND.");
         }
         boolean possible = expression == Constant.UNDECIDED || expression == (truth ? Constant.TRUE : Constant.FALSE);
         return possible ? Rule.EVERY_FILE : Rule.NO_FILE;
@@ -126,15 +129,19 @@ final class Binder {
         return Rule.term(facet, facet.aspect() == Aspect.NULL_COUNT ? POSITIVE : Staircase.OPEN);
     }
 
-    private Facet valuesOf(List<String> column) {
+    Facet valuesOf(List<String> column) {
         return resolved.computeIfAbsent(column, this::resolve);
     }
 
-    private Facet resolve(List<String> column) {
-        Leaf leaf = leaves.stream()
+    Leaf leafAt(List<String> column) {
+        return leaves.stream()
                 .filter(each -> each.path().size() == column.size() && leadsTo(column, each))
                 .findFirst()
                 .orElseThrow(() -> unknown(column));
+    }
+
+    private Facet resolve(List<String> column) {
+        Leaf leaf = leafAt(column);
         for (int place = 0; place < partitionColumns.size(); place++) {
             if (leaf.path().equals(List.of(partitionColumns.get(place).name()))) {
                 return new Facet(Aspect.PARTITION_VALUE, place, leaf.type(), leaf.name());

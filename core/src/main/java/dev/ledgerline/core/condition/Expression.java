@@ -25,6 +25,9 @@ public sealed interface Expression {
 
     record In(List<String> column, List<Literal> values) implements Expression {}
 
+    /** True if the column has one of a stored set's values. */
+    record InKeySet(List<String> column, String id) implements Expression {}
+
     record IsNull(List<String> column) implements Expression {}
 
     record StartsWith(List<String> column, String prefix) implements Expression {}

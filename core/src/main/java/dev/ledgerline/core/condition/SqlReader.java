@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import net.sf.jsqlparser.expression.BinaryExpression;
+import net.sf.jsqlparser.expression.Function;
 import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.operators.conditional.AndExpression;
 import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
@@ -150,6 +151,17 @@ final class SqlReader {
 
     private Expression in(InExpression in) {
         List<String> column = SqlOperands.column(in.getLeftExpression());
+        if (SqlOperands.unwrap(in.getRightExpression()) instanceof Function call
+                && in.getRightExpression() instanceof ParenthesedExpressionList
+                && "KEY_SET".equalsIgnoreCase(call.getName())) {
+            if (call.getParameters() != null
+                    && call.getParameters().size() == 1
+                    && SqlOperands.literal(call.getParameters().get(0)).value() instanceof String id
+                    && tokens.nextTakenValues().isEmpty()) {
+                return new Expression.InKeySet(column, id);
+            }
+            throw LedgerlineException.badRequest("A key set is used like this: x IN (KEY_SET('its id')).");
+        }
         if (!(in.getRightExpression() instanceof ParenthesedExpressionList<?> list) || list.isEmpty()) {
             throw unsupported("IN without a list of values");
         }

@@ -48,8 +48,14 @@ public final class Staircase {
     static Staircase union(List<Staircase> tests) {
         List<Step> all = new ArrayList<>();
         tests.forEach(test -> all.addAll(test.steps));
-        all.sort(Comparator.comparing(Step::from, FROM_ORDER));
-        return withoutRedundantSteps(all);
+        return of(all);
+    }
+
+    /** Passed by an interval that passes any of {@code steps}. */
+    static Staircase of(List<Step> steps) {
+        return withoutRedundantSteps(steps.stream()
+                .sorted(Comparator.comparing(Step::from, FROM_ORDER))
+                .toList());
     }
 
     /** Halves the list, so that a long {@code NOT IN} costs n log n. */

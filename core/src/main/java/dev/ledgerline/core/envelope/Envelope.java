@@ -31,6 +31,8 @@ public enum Envelope {
     MERGE_PLAN('P'),
     TASK_RESULT('T'),
     /** A compaction's job in formats 1 and 2. */
+    KEY_SET('Y'),
+    KEY_ROWS('J'),
     COMPACTION('C'),
     /** The input or the result of a background job. */
     JOB('J'),

@@ -342,7 +342,8 @@ public final class MergeTracker {
                 return work.applyAsLong(kept);
             }
             MergePlan plan = objects.plan();
-            try (HeldCondition where = planner.parse(plan.request().where(), state.definition())) {
+            try (HeldCondition where =
+                    planner.parse(plan.request().where(), ReadCheck.columnsOf(table, state, plan.readVersion()))) {
                 conditionBytes = where.retainedBytes();
                 ReadCheck check = ReadCheck.ofPlan(
                         table, planner, state, plan.readVersion(), where.condition(), plan.isSerializable());

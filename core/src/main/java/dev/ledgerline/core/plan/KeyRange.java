@@ -11,11 +11,11 @@ public record KeyRange(
         @Tag("f") @Nullable String from, @Tag("t") @Nullable String to) {
     public static final KeyRange ALL = new KeyRange(null, null);
 
-    int firstRow(Run run) {
+    public int firstRow(Run run) {
         return from == null ? 0 : run.lowerBound(from.getBytes(UTF_8));
     }
 
-    int endRow(Run run) {
+    public int endRow(Run run) {
         return to == null ? run.rows() : run.lowerBound(to.getBytes(UTF_8));
     }
 }

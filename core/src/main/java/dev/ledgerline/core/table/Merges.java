@@ -10,6 +10,8 @@ import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Handles;
+import dev.ledgerline.core.commit.ReadCheck;
+import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.FormerMerges;
 import dev.ledgerline.core.merge.MergeObjects;
@@ -20,6 +22,7 @@ import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.plan.Splits;
 import dev.ledgerline.core.prefetch.IndexAhead;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
@@ -65,15 +68,17 @@ public final class Merges {
 
     private MergeInfo openOnce(MergeRequest request, String key) {
         TableState state = table.current();
-        RunId id = MergeTracker.newId(state, request, key);
-        RunId earlier = new OpeningSearch(storage, id).findIn(state);
+        RunId attempt = MergeTracker.newId(state, request, key);
+        RunId earlier = new OpeningSearch(storage, attempt).findIn(state);
         if (earlier == null) {
-            earlier = FormerMerges.findCommitted(table, state, id);
+            earlier = FormerMerges.findCommitted(table, state, attempt);
         }
         if (earlier != null) {
             return get(earlier.toString());
         }
-        MergePlan plan = new MergeObjects(storage, id).writePlan(plan(state, request));
+        Planned planned = plan(state, request);
+        RunId id = new RunId(planned.oldestSlot(), attempt.high(), attempt.low());
+        MergePlan plan = new MergeObjects(storage, id).writePlan(planned.plan());
         int tasks = plan.tasks().size();
         Entry.MergeOpened entry = new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, null);
         RunId opened = Objects.requireNonNull(
@@ -85,13 +90,21 @@ public final class Merges {
                 : get(opened.toString());
     }
 
-    private MergePlan plan(TableState head, MergeRequest request) {
+    /** @param oldestSlot the merge is named after it, so that cleanup spares its key sets for as long as it is open */
+    private record Planned(MergePlan plan, long oldestSlot) {}
+
+    private Planned plan(TableState head, MergeRequest request) {
         long readVersion = Objects.requireNonNullElse(request.readVersion(), head.version());
         table.versions().requireRetained(head, readVersion);
-        try (HeldCondition where = planner.parse(request.where(), head.definition())) {
-            Splits splits = planner.split(
-                    storage.open(table.at(head, readVersion).files().forPlans()), where.condition(), request.tasks());
-            return new MergePlan(request, readVersion, splits.files(), splits.ranges());
+        try (HeldCondition where = planner.parse(request.where(), ReadCheck.columnsOf(table, head, readVersion))) {
+            List<MaskedRun> files = new KeySets(storage, planner)
+                    .narrow(storage.open(table.at(head, readVersion).files().forPlans()), where.condition());
+            long oldestSlot = KeySets.oldestSlot(where.condition(), head.slot());
+            if (!TableLog.isFresh(head, oldestSlot)) {
+                throw LedgerlineException.badRequest("A key set of this merge has expired: send its keys again.");
+            }
+            Splits splits = planner.split(files, where.condition(), request.tasks());
+            return new Planned(new MergePlan(request, readVersion, splits.files(), splits.ranges()), oldestSlot);
         }
     }
 
@@ -148,7 +161,7 @@ public final class Merges {
             return work.apply(new MergeTask(
                     view,
                     plan.request().where(),
-                    head.definition(),
+                    ReadCheck.columnsOf(table, head, plan.readVersion()),
                     plan.tasks().get(task)));
         }));
     }

@@ -12,6 +12,7 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.cluster.SharedJob;
 import dev.ledgerline.core.cluster.WorkerLeases;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.RunKeeper;
@@ -103,6 +104,10 @@ final class OpenTable {
 
     Commits commits(TableLog pinned) {
         return new Commits(pinned, planner, earlyLookup, router, recovery, new MisplacedFiles(root, pinned));
+    }
+
+    KeySets keySets() {
+        return new KeySets(table.storage(), planner);
     }
 
     Merges merges(TableLog pinned) {

@@ -17,6 +17,8 @@ import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.Handles;
+import dev.ledgerline.core.keyset.KeySetBuilder;
+import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunWriter;
@@ -303,6 +305,14 @@ public final class Table {
             problems.addAll(finder.unnamed().putBack(on.table));
             return new VerifyReport(report.version(), report.files(), report.objects(), problems);
         });
+    }
+
+    public KeySetBuilder newKeySet(String column) {
+        return withHead((on, head) -> on.shared.keySets().newSet(column, head.definition(), head.slot()));
+    }
+
+    public KeySets keySets() {
+        return served().shared.keySets();
     }
 
     public Merges merges() {

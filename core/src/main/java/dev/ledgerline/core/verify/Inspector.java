@@ -5,6 +5,7 @@ import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Printout;
+import dev.ledgerline.core.keyset.KeySet;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.merge.MergePlan;
 import dev.ledgerline.core.run.RunDump;
@@ -59,7 +60,8 @@ public final class Inspector {
             case SLOT -> Slot.class;
             case ROOT -> TableState.class;
             case FLOOR, MARKER -> Long.class;
-            case DEAD_ROWS -> RoaringBitmap.class;
+            case DEAD_ROWS, KEY_ROWS -> RoaringBitmap.class;
+            case KEY_SET -> KeySet.class;
             case MERGE_PLAN -> MergePlan.class;
             case TASK_RESULT -> Change.class;
             case COMPACTION -> Snapshot.class;

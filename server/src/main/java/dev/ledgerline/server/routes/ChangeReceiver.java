@@ -1,5 +1,7 @@
 package dev.ledgerline.server.routes;
 
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.keyset.KeySetBuilder;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -50,14 +52,38 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
         }
         Runnable parse = () -> {
             Table table = tables.open(exchange);
-            feed(exchange, exchange.own(newBuilder.apply(table)), change -> then.accept(table, change));
+            ChangeBuilder builder = exchange.own(newBuilder.apply(table));
+            feed(exchange, slice -> builder.feed(slice.bytes(), 0, slice.length()), () -> {
+                Change change = builder.finish();
+                builder.close();
+                then.accept(table, change);
+            });
         };
         Runnable small = whole == null ? parse : () -> whole.accept(tables.open(exchange), body);
-        Runnable large = () -> {
-            body.widen(SLICE_BYTES);
+        collect(exchange, small, inSlices(exchange, parse));
+    }
+
+    /** Takes a key set's values in the same way, and answers. */
+    void receiveKeySet(Exchange exchange) {
+        String column = exchange.query().optionalText("column");
+        if (column == null) {
+            throw LedgerlineException.badRequest("Name the 'column' whose values these are.");
+        }
+        Runnable parse = () -> {
+            KeySetBuilder builder = exchange.own(tables.open(exchange).newKeySet(column));
+            feed(
+                    exchange,
+                    slice -> builder.feed(slice.bytes(), 0, slice.length()),
+                    () -> exchange.sendJson(201, builder.finish()));
+        };
+        collect(exchange, parse, inSlices(exchange, parse));
+    }
+
+    private static Runnable inSlices(Exchange exchange, Runnable parse) {
+        return () -> {
+            exchange.body().widen(SLICE_BYTES);
             parse.run();
         };
-        collect(exchange, small, large);
     }
 
     /** In a burst, a body that waits in its socket costs nothing, and one that is read could only be refused. */
@@ -90,13 +116,11 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
         }
     }
 
-    private void feed(Exchange exchange, ChangeBuilder builder, Consumer<Change> then) {
+    private void feed(Exchange exchange, Consumer<RequestBody> slices, Runnable then) {
         RequestBody body = exchange.body();
-        builder.feed(body.bytes(), 0, body.length());
+        slices.accept(body);
         if (body.isComplete()) {
-            Change change = builder.finish();
-            builder.close();
-            then.accept(change);
+            then.run();
         } else {
             cores.yieldToUrgent();
             body.clear();
@@ -104,7 +128,7 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
                     SLICE_BYTES,
                     () -> exchange.resume(() -> {
                         exchange.steps().dropIfAbandoned(lanes.uploads());
-                        feed(exchange, builder, then);
+                        feed(exchange, slices, then);
                     }));
         }
     }

@@ -24,6 +24,8 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
 
     List<Route> routes() {
         return List.of(
+                Route.of(
+                        "createKeySet", "POST /v1/tables/{table}/key-sets?column", Role.WRITE, receiver::receiveKeySet),
                 Route.of("openMerge", "POST " + MERGES, Role.WRITE, this::open),
                 Route.of("listMerges", "GET " + MERGES, Role.READ, this::list),
                 Route.of("describeMerge", "GET " + MERGE, Role.READ, this::describe),

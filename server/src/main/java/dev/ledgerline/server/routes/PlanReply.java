@@ -1,15 +1,18 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.plan.PlanFormat;
 import dev.ledgerline.core.plan.Planner;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.http.ListingReply;
 import dev.ledgerline.server.http.MediaTypes;
+import java.util.List;
 import org.eclipse.jetty.http.HttpHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +43,16 @@ final class PlanReply {
         Listing.Source source = ScanSource.open(
                 table,
                 planner.parse(where, columns),
-                condition -> planner.scan(view.files(), condition, range, format));
+                condition -> planner.scan(candidates(table, view, condition, range), condition, range, format));
         return arrow && !exchange.hasChunks() ? new UnalignedPieces(source) : source;
+    }
+
+    private List<MaskedRun> candidates(Table table, View view, Condition condition, KeyRange range) {
+        if (condition.keySets().isEmpty()) {
+            return view.files();
+        }
+        List<MaskedRun> files = table.keySets().narrow(view.files(), condition, range);
+        exchange.own(table.keySets().reserveFor(files));
+        return files;
     }
 }

@@ -23,10 +23,12 @@ import dev.ledgerline.server.http.Route;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Scan plans: whole, in splits, or explained. */
 record PlanRoutes(Tables tables, Admission lanes) {
+    private static final Pattern KEY_SET = Pattern.compile("KEY_SET", Pattern.CASE_INSENSITIVE);
     private static final int DEFAULT_FILES_PER_SPLIT = 10_000;
 
     record SplitRequest(
@@ -75,7 +77,9 @@ record PlanRoutes(Tables tables, Admission lanes) {
                 request.at().isNewest() ? "newest" + ConditionWords.of(where).hashCode() : "older");
         boolean split = request.from() != null || request.to() != null;
         Lane usual = split ? lanes.tasks() : lanes.reads();
-        exchange.runIn(RequestBody.isLong(where.length()) ? lanes.heavy() : usual, () -> plan(exchange, request));
+        boolean joinsKeys = !split && KEY_SET.matcher(where).find();
+        exchange.runIn(
+                joinsKeys || RequestBody.isLong(where.length()) ? lanes.heavy() : usual, () -> plan(exchange, request));
     }
 
     private void plan(Exchange exchange, PlanRequest request) {
@@ -100,15 +104,17 @@ record PlanRoutes(Tables tables, Admission lanes) {
             ListingReply.send(
                     exchange,
                     MediaTypes.JSON,
-                    reader -> reader.accept(table.reading(at, view -> split(view, request.where(), size))));
+                    reader -> reader.accept(table.reading(at, view -> split(table, view, request.where(), size))));
         });
     }
 
     /** A {@link SplitPlan}. */
-    private Listing.Source split(View view, @Nullable String sql, int filesPerSplit) {
+    private Listing.Source split(Table table, View view, @Nullable String sql, int filesPerSplit) {
         Splits splits;
         try (HeldCondition where = planner().parse(sql, view.definition())) {
-            splits = planner().splitEvery(view.files(), where.condition(), filesPerSplit);
+            splits = planner()
+                    .splitEvery(
+                            table.keySets().narrow(view.files(), where.condition()), where.condition(), filesPerSplit);
         }
         return new JsonList(
                 "\"version\":" + view.version() + ",\"files\":" + splits.files() + ",",
@@ -122,10 +128,12 @@ record PlanRoutes(Tables tables, Admission lanes) {
 
     private void explain(Exchange exchange) {
         exchange.runWithJson(lanes.heavy(), ExplainRequest.class, request -> {
-            Object explanation = tables.open(exchange).reading(new At(request.version(), request.timestamp()), view -> {
+            Table table = tables.open(exchange);
+            Object explanation = table.reading(new At(request.version(), request.timestamp()), view -> {
                 exchange.setHeader("Ledgerline-Version", view.version());
                 try (HeldCondition where = planner().parse(request.where(), view.definition())) {
-                    return planner().explain(view.files(), where.condition());
+                    return planner()
+                            .explain(table.keySets().narrow(view.files(), where.condition()), where.condition());
                 }
             });
             exchange.sendJson(200, explanation);

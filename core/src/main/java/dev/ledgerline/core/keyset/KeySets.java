@@ -1,0 +1,111 @@
+package dev.ledgerline.core.keyset;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.condition.SetColumn;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.memory.Reservation;
+import dev.ledgerline.core.plan.KeyRange;
+import dev.ledgerline.core.plan.Planner;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * A table's key sets. The log does not name them: like a job's runs, they last until cleanup's horizon passes the slot
+ * at which they were made. Thread-safe.
+ */
+public record KeySets(Storage storage, Planner planner) {
+    private record CacheKey(Store store, RunId set) {}
+
+    public KeySetBuilder newSet(String column, TableDefinition table, long slot) {
+        return new KeySetBuilder(storage, SetColumn.named(column, table), slot);
+    }
+
+    /** The slot that the horizon must not pass for as long as {@code condition} is in use, if below {@code slot}. */
+    public static long oldestSlot(Condition condition, long slot) {
+        return condition.keySets().stream()
+                .mapToLong(term -> idOf(term).bornSlot())
+                .reduce(slot, Math::min);
+    }
+
+    /** Hides the files that the key sets of {@code condition} rule out, and leaves its rule to the planner. */
+    public List<MaskedRun> narrow(List<MaskedRun> files, Condition condition) {
+        return narrow(files, condition, KeyRange.ALL);
+    }
+
+    /** The same for a plan of {@code range}, beyond which it holds no rows. */
+    public List<MaskedRun> narrow(List<MaskedRun> files, Condition condition, KeyRange range) {
+        List<MaskedRun> kept = files;
+        for (Condition.InKeySet term : condition.keySets()) {
+            kept = narrow(kept, term, range);
+        }
+        return kept;
+    }
+
+    /** For a reply that holds what {@link #narrow} gave for as long as its reader likes. */
+    public Reservation reserveFor(List<MaskedRun> narrowed) {
+        long bytes = narrowed.stream()
+                .mapToLong(
+                        run -> run.dead() instanceof OnlyRows only ? only.kept().getLongSizeInBytes() : 0)
+                .sum();
+        MemoryBudget budget = storage.resources().memory();
+        return budget.reserve(Use.PLAN, "a plan by keys", Math.min(bytes, budget.shareBytes(Use.PLAN) / 3));
+    }
+
+    private List<MaskedRun> narrow(List<MaskedRun> files, Condition.InKeySet term, KeyRange range) {
+        Map<RunId, RoaringBitmap> matches =
+                open(term).rowsIn(files.stream().map(MaskedRun::run).toList(), term.column());
+        List<MaskedRun> kept = new ArrayList<>();
+        for (MaskedRun some : files) {
+            Run run = some.run();
+            RoaringBitmap rows = RoaringBitmap.and(
+                    Objects.requireNonNull(matches.get(run.ref().id())),
+                    RoaringBitmap.bitmapOfRange(range.firstRow(run), range.endRow(run)));
+            if (!rows.isEmpty()) {
+                some.dead().removeFrom(rows);
+                kept.add(OnlyRows.of(run, rows));
+            }
+        }
+        return kept;
+    }
+
+    private OpenKeySet open(Condition.InKeySet term) {
+        RunId id = idOf(term);
+        OpenKeySet set = storage.resources()
+                .cache()
+                .getShared(new CacheKey(storage.store(), id), () -> read(id), OpenKeySet::retainedBytes);
+        if (set.column() != term.column().ordinal()) {
+            throw LedgerlineException.badRequest("The key set " + id + " was made for another column than '"
+                    + term.column().name() + "'. Make one for each column.");
+        }
+        return set;
+    }
+
+    private OpenKeySet read(RunId id) {
+        KeySet set = Envelope.KEY_SET.read(storage.store(), KeySet.objectName(id), KeySet.class);
+        if (set == null) {
+            throw LedgerlineException.badRequest(
+                    "This table has no key set " + id + ". It may have expired: send its keys again.");
+        }
+        return new OpenKeySet(storage, planner, id, set);
+    }
+
+    private static RunId idOf(Condition.InKeySet term) {
+        RunId id = RunId.parse(term.id());
+        if (id == null) {
+            throw LedgerlineException.badRequest("KEY_SET takes the id that was returned when the keys were sent.");
+        }
+        return id;
+    }
+}

@@ -1,0 +1,175 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.KeyedFiles.commit;
+import static dev.ledgerline.core.table.KeyedFiles.keySet;
+import static dev.ledgerline.core.table.KeyedFiles.remove;
+import static dev.ledgerline.core.table.KeyedFiles.withKeys;
+import static dev.ledgerline.core.table.KeyedFiles.withoutKeys;
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.MergeInfo;
+import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.table.Cluster.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Merges by key sets. Each step is taken by a new process, which knows only what the store holds. */
+class KeySetMergesTest {
+    @AutoClose
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION.withKeyColumns(List.of("id")));
+
+    @BeforeEach
+    void filesWhoseBoundsOverlap() {
+        commit(
+                table(),
+                withKeys("a", 1001, 1100) + withKeys("b", 1002, 1099) + withKeys("c", 1001, 1098),
+                CommitOptions.NONE);
+    }
+
+    private Table table() {
+        return cluster.start().table();
+    }
+
+    private MergeRequest by(long... ids) {
+        return MergeRequest.of(keySet(table(), ids).where(), 1);
+    }
+
+    private MergeInfo ready(MergeRequest request, String result) {
+        MergeInfo merge = table().merges().open(request);
+        Merges other = table().merges();
+        other.putResult(merge.id(), 0, KeyedFiles.build(other.newResult(merge.id()), result));
+        return merge;
+    }
+
+    private List<String> planned(MergeInfo merge) {
+        List<String> paths = new ArrayList<>();
+        for (int task = 0; task < merge.tasks(); task++) {
+            Node node = cluster.start();
+            paths.addAll(KeyedFiles.plan(node.ledger, node.table().merges().task(merge.id(), task)));
+        }
+        assertThat(paths).hasSize((int) merge.files());
+        return paths;
+    }
+
+    private void assertCommits(MergeInfo merge) {
+        long before = cluster.start().version();
+        assertThat(table().merges().commit(merge.id())).isEqualTo(before + 1);
+    }
+
+    private void assertConflicts(MergeInfo merge) {
+        assertRefused(ErrorCode.CONFLICT, () -> table().merges().commit(merge.id()));
+    }
+
+    @Test
+    void ofTwoThatInsertOneNewKeyWhileNeitherPlansAFileOneConflicts() {
+        MergeInfo first = ready(by(1050), withKeys("first", 1050));
+        MergeInfo second = ready(by(LongStream.range(1010, 1090).toArray()), withKeys("second", 1050));
+        assertThat(first.files() + second.files()).isZero();
+
+        assertCommits(first);
+        assertConflicts(second);
+    }
+
+    @Test
+    void twoOfDifferentKeysWithOverlappingBoundsBothCommit() {
+        MergeInfo first = ready(by(1100, 1040), remove("a") + withKeys("a2", 1001, 1040, 1100));
+        MergeInfo second = ready(by(1002, 1050), remove("b") + withKeys("b2", 1002, 1050, 1099));
+        assertThat(planned(second)).containsExactly("b");
+
+        assertCommits(first);
+        assertCommits(second);
+    }
+
+    @Test
+    void ofTwoWhoseKeysShareAFileOneConflicts() {
+        MergeInfo first = ready(by(1002), remove("b") + withKeys("b2", 1002, 1099));
+        MergeInfo second = ready(by(1099), remove("b") + withKeys("b3", 1002, 1099));
+
+        assertCommits(first);
+        assertConflicts(second);
+    }
+
+    @Test
+    void aFileWithoutKeysConflictsByItsBounds() {
+        MergeInfo inside = ready(by(1050), withKeys("inside", 1050));
+        MergeInfo around = ready(by(1030, 1070), withKeys("around", 1030, 1070));
+
+        assertCommits(ready(by(1040, 1060), withoutKeys("bare", 1040, 1060)));
+
+        assertCommits(around);
+        assertConflicts(inside);
+    }
+
+    @Test
+    void underSerializableOnlyAnAppendOfOneOfItsKeysStopsAMerge() {
+        MergeInfo spared = ready(by(1050).withIsolation("serializable"), withKeys("spared", 1050));
+        MergeInfo stopped = ready(by(1060).withIsolation("serializable"), withKeys("stopped", 1060));
+        MergeInfo plain = ready(by(1040), withKeys("plain", 1040));
+
+        commit(table(), withKeys("appended", 1040, 1060), CommitOptions.NONE);
+
+        assertCommits(spared);
+        assertCommits(plain);
+        assertConflicts(stopped);
+    }
+
+    @Test
+    void aCommitWithAReadVersionIsJudgedByItsKeys() {
+        CommitOptions read = CommitOptions.NONE.withReadVersion(1);
+        CommitOptions same = read.withWhere(keySet(table(), 1040).where());
+        CommitOptions other = read.withWhere(keySet(table(), 1050).where());
+
+        commit(table(), remove("a") + withKeys("a2", 1001, 1040, 1100), same);
+
+        assertThat(commit(table(), withKeys("other", 1050), other)).isEqualTo(3);
+        assertRefused(ErrorCode.CONFLICT, () -> commit(table(), withKeys("same", 1040), same));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChangeOfTheKeyColumnsChangesNeitherTasksNorConflicts(boolean bySet) {
+        MergeInfo merge = ready(bySet ? by(1002) : MergeRequest.of("id = 1002", 1), remove("b"));
+
+        table().alter(TableChange.ofKeyColumns(List.of()));
+        commit(table(), remove("a"), CommitOptions.NONE);
+
+        assertThat(planned(merge)).containsExactly("b");
+        assertCommits(merge);
+    }
+
+    @Test
+    void aSetLastsWhileItsMergeIsOpenAndIsThenCleanedUp() {
+        Node node = cluster.start();
+        MergeRequest request = MergeRequest.of(keySet(node.table(), 1001).where(), 2);
+        cluster.model.apply(Model.Edit.add("a", 1));
+        node.append(4);
+        MergeInfo merge = node.table().merges().open(request);
+        outliveJobs(node);
+
+        assertThat(planned(merge)).containsExactlyInAnyOrder("a", "c");
+
+        node.table().merges().abandon(merge.id());
+        outliveJobs(node);
+        assertThat(cluster.objects("runs/")).noneMatch(name -> name.endsWith(".key-set"));
+        assertRefused(ErrorCode.BAD_REQUEST, () -> node.table().merges().open(request))
+                .hasMessageContaining("expired");
+        assertRefused(ErrorCode.BAD_REQUEST, () -> table().merges().open(request))
+                .hasMessageContaining("expired");
+    }
+
+    private static void outliveJobs(Node node) {
+        for (int round = 0; round < 5; round++) {
+            node.outliveRetention();
+        }
+    }
+}
