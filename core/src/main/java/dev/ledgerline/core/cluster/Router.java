@@ -192,6 +192,10 @@ public final class Router {
         return succession.ask(address, patience, allowed -> peers.slotsAfter(address, table.name(), asked, allowed));
     }
 
+    public byte[] callRoll(String address, Supplier<Feed.Question> question, Duration patience) {
+        return succession.isSilent(address) ? new byte[0] : slotsAfter(address, question, patience);
+    }
+
     public void takeOver(TableState seen) {
         succession.takeOver(seen);
     }

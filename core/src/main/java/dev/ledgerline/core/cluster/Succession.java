@@ -100,6 +100,11 @@ final class Succession {
         return answer;
     }
 
+    /** Whether a question to that address has just timed out, so that another would only prolong a failover. */
+    boolean isSilent(String address) {
+        return health.hasLeftUnansweredSince(address, platform.nanoTime() - TIME_TO_BE_WITNESSED.toNanos());
+    }
+
     /** For a write that has waited since {@code sinceNanos}. Returns whether {@code silent} is out of the way. */
     boolean depose(Entry.Fence silent, long sinceNanos) {
         health.missed(silent, platform.nanoTime());

@@ -6,6 +6,7 @@ import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The objects that show which terms nobody has set out to end. Thread-safe. */
 public final class Markers {
@@ -39,9 +40,16 @@ public final class Markers {
 
     /** Deletes what crashed takeovers have left. A marker that is deleted too soon costs only a new term. */
     public void deleteAllBut(long term) {
-        List<String> others = store.list(FOLDER, "", LISTED).stream()
-                .filter(name -> !name.equals(nameOf(term)))
-                .toList();
+        deleteIf(name -> !name.equals(nameOf(term)));
+    }
+
+    public void deleteAll() {
+        deleteIf(name -> true);
+    }
+
+    private void deleteIf(Predicate<String> isDoomed) {
+        List<String> others =
+                store.list(FOLDER, "", LISTED).stream().filter(isDoomed).toList();
         if (!others.isEmpty()) {
             store.delete(others);
         }

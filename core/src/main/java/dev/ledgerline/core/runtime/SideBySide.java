@@ -8,6 +8,9 @@ public final class SideBySide {
 
     /** Throws the first failure, once all that have begun have ended. */
     public static void run(Platform platform, List<Runnable> requests) {
+        if (requests.isEmpty()) {
+            return;
+        }
         Loop loop = new Loop(requests.size(), i -> requests.get(i).run());
         for (int helper = 1; helper < requests.size(); helper++) {
             platform.start(Trace.carry(loop::runRemaining));

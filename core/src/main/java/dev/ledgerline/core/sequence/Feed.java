@@ -49,7 +49,16 @@ public final class Feed {
     }
 
     /** To the sequencer of {@code term}: its last confirmed slot, and the slots {@code after} up to that. */
-    public record Question(long term, long after, long proof) {}
+    public record Question(long term, long after, long proof) {
+        /** The question of a {@link RollCall}, which wants no slots, and names a process in the place of a term. */
+        static Question rollCall(long asked, long asker) {
+            return new Question(asked, Long.MAX_VALUE, asker);
+        }
+
+        public boolean isRollCall() {
+            return after == Long.MAX_VALUE;
+        }
+    }
 
     private static final class Reader extends Combiner.Waiter {
         Entry.@Nullable Fence asked;

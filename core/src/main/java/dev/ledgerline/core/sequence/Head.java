@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.Phase;
@@ -13,6 +14,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -166,11 +168,12 @@ public final class Head {
         return reader.inTurnIfAbsent(sinceLastMove(), this::lookNow);
     }
 
-    /** Like {@link #look}, for writing a fence, which must not bury a loss that another process has seen. */
-    TableState survey() {
-        AtomicReference<TableState> end = new AtomicReference<>(TableState.BLANK);
-        check.together(() -> end.set(lookNow()), check::heedNotices);
-        return Objects.requireNonNull(end.get());
+    /** The last slots that this process has answered from, or may be about to. Reads nothing. */
+    List<SlotId> seen() {
+        Sequencer own = leadership.sequencer();
+        List<SlotId> seen = new ArrayList<>(own == null ? List.of() : own.storedInFlight());
+        seen.add(LogCheck.lastOf(peek()));
+        return seen;
     }
 
     /**
@@ -316,7 +319,10 @@ public final class Head {
         do {
             Reading reading = reader.inTurnIfAbsent(sinceLastMove(), () -> {
                 TableState known = peek();
-                return new Reading(known, reader.readToEnd(known, word));
+                TableState end = reader.readToEnd(known, word);
+                boolean isVouchedFor =
+                        word != null && word.term().equals(end.sequencer()) && !marker.isGone(word.term());
+                return new Reading(known, !isVouchedFor && check.corroborate(end) ? reader.readToEnd(end, null) : end);
             });
             watermark.makeServable(reading.end);
             if (offer(reading.known, reading.end)) {

@@ -42,6 +42,8 @@ final class InFlightSlot {
     /** Why it is {@link Outcome#OVERTAKEN}. */
     volatile String doubt = "another coordinator took over meanwhile";
 
+    volatile boolean isStored;
+
     // Guarded by the sequencer.
     Outcome outcome = Outcome.PENDING;
     private boolean answered;
@@ -99,6 +101,7 @@ final class InFlightSlot {
     private Outcome fill(Slot slot) {
         try {
             if (check.beside(confirmed, () -> log.fill(slot, bytes()))) {
+                isStored = true;
                 return check.isInLog(confirmed, draft.result()) ? Outcome.WON : Outcome.OVERTAKEN;
             }
             return log.floor() > slot.number() ? Outcome.OVERTAKEN : Outcome.LOST;

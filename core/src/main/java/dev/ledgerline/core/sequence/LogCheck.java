@@ -10,9 +10,11 @@ import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +31,7 @@ final class LogCheck {
     private final Log log;
     private final History history;
     private volatile @Nullable SlotId lost;
+    private volatile Supplier<List<SlotId>> seenByOthers = List::of;
 
     LogCheck(Storage storage, Log log, History history) {
         this.history = history;
@@ -95,6 +98,27 @@ final class LogCheck {
         throw stopFor(last);
     }
 
+    void askOthersWith(Supplier<List<SlotId>> rollCall) {
+        seenByOthers = rollCall;
+    }
+
+    /**
+     * For an end of the log that has been read, and that no sequencer with a marker vouches for. Stops the table if the log
+     * lacks a slot that another process has seen.
+     *
+     * @return whether one has seen a later slot, which the log has by now
+     */
+    boolean corroborate(TableState end) {
+        List<SlotId> seen = new ArrayList<>();
+        together(() -> seen.addAll(seenByOthers.get()), this::heedNotices);
+        together(seen.stream()
+                .distinct()
+                .filter(slot -> !slot.equals(lastOf(end)))
+                .<Runnable>map(slot -> () -> requireBase(slot))
+                .toArray(Runnable[]::new));
+        return seen.stream().anyMatch(slot -> slot.number() > end.slot());
+    }
+
     /** Stops the table for what other processes have missed, or if it has not got as far as its milestone. */
     void heedNotices() {
         together(this::heedLosses, this::heedMilestone);
@@ -139,6 +163,8 @@ final class LogCheck {
                 log.notices().leave(missed);
             }
         });
+        // Whoever finds no marker looks for notices, and a takeover does so once it has made its own.
+        tryTo("delete the markers", log.markers()::deleteAll);
         return loss;
     }
 

@@ -116,6 +116,13 @@ public final class Sequencer {
         return recent;
     }
 
+    synchronized List<SlotId> storedInFlight() {
+        return flights.stream()
+                .filter(flight -> flight.isStored)
+                .map(flight -> LogCheck.lastOf(flight.draft.result()))
+                .toList();
+    }
+
     synchronized boolean hasSentNothingAfter(TableState state) {
         return state.isSequencedBy(term()) && state.slot() >= lastSent;
     }

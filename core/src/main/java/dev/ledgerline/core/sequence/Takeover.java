@@ -158,7 +158,7 @@ public final class Takeover {
     }
 
     private void succeed(Entry.@Nullable Fence predecessor, String address) {
-        TableState state = head.survey();
+        TableState state = head.look();
         log.binding().yieldTo(state.successor());
         state.features().requireWritable();
         if (!Objects.equals(state.sequencer(), predecessor)) {
@@ -177,6 +177,8 @@ public final class Takeover {
         storage.resources().cores().forEachBlocking(markers.size(), i -> markers.get(i)
                 .run());
         Entry.Fence fence = Objects.requireNonNull(own.get());
+        // A fence must not take the place of a lost slot. Whoever finds a loss after this deletes the new marker.
+        head.check().corroborate(state);
         if (predecessor != null) {
             leadership.end(predecessor.term());
         }

@@ -93,6 +93,7 @@ final class WriteCheck {
         }
         if (!isMarked.get()) {
             history.requireEnd(confirmed.number());
+            check.corroborate(base);
         }
         return true;
     }
@@ -121,7 +122,8 @@ final class WriteCheck {
                         .filter(slot -> slot.term() != term.term())
                         .toList();
                 if (later.isEmpty()) {
-                    return true;
+                    check.corroborate(result);
+                    return log.holds(LogCheck.lastOf(result));
                 }
                 for (Slot slot : later) {
                     if (slot.lastConfirmed() >= result.slot()) {

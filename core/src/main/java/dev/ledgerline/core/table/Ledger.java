@@ -21,6 +21,8 @@ import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.sequence.RollCall;
+import dev.ledgerline.core.sequence.Roster;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Store;
@@ -59,6 +61,8 @@ public final class Ledger implements AutoCloseable {
     private final Store root;
     private final Resources resources;
     private final Planner planner;
+    private final Peers peers;
+    private final Roster roster;
     private final Catalog catalog;
     private final OpenTables tables;
     private final NameChanges names;
@@ -74,12 +78,13 @@ public final class Ledger implements AutoCloseable {
         this.root = root;
         this.resources = resources;
         this.planner = new Planner(resources);
-        long process = resources.platform().randomLong();
+        this.peers = peers;
+        this.roster = new Roster(root, resources.platform(), peers::self);
         this.catalog = new Catalog(root, resources);
         this.tables = new OpenTables(
                 resources,
                 catalog,
-                binding -> new OpenTable(root, binding, resources, planner, peers, process, this::maxTailBytes));
+                binding -> new OpenTable(root, binding, resources, planner, peers, roster, this::maxTailBytes));
         this.finder = new TableFinder(root, resources, catalog, tables);
         this.names = new NameChanges(root, resources, catalog, tables, finder);
         this.migration = new Migration(catalog, finder, names, resources.platform());
@@ -192,6 +197,9 @@ public final class Ledger implements AutoCloseable {
     /** Answers {@link Peers#slotsAfter}. */
     public byte[] slotsAfter(String table, Feed.Question question) {
         OpenTable open = tables.peek(table);
+        if (question.isRollCall()) {
+            return RollCall.answer(open == null ? null : open.log(), roster, question);
+        }
         return open == null ? new byte[0] : open.feed().answer(question);
     }
 
@@ -252,6 +260,7 @@ public final class Ledger implements AutoCloseable {
     public void tidy() {
         migrate();
         checkContact();
+        tendRoster();
         follow();
         tables.all().forEach(table -> table.maintenance().audit(openCount()));
         watch();
@@ -317,6 +326,11 @@ public final class Ledger implements AutoCloseable {
 
     void checkContact() {
         contact.check();
+    }
+
+    /** Any table's name will do to learn whether a coordinator answers. */
+    void tendRoster() {
+        roster.tend((address, question) -> peers.slotsAfter(address, "any", question, RollCall.PATIENCE).length > 0);
     }
 
     int openCount() {

@@ -89,6 +89,10 @@ public final class Maintenance implements AutoCloseable {
             ledger.checkContact();
             return false;
         });
+        maintenance.loop("roster", Duration.ofMillis(250), () -> {
+            ledger.tendRoster();
+            return false;
+        });
         maintenance.loop("ballast", Duration.ofMillis(500), () -> {
             IoClass.UPKEEP.run(ledger::restoreBallast);
             return false;

@@ -18,6 +18,8 @@ import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.sequence.RollCall;
+import dev.ledgerline.core.sequence.Roster;
 import dev.ledgerline.core.sequence.StoreProof;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.Identity;
@@ -56,7 +58,7 @@ final class OpenTable {
             Resources resources,
             Planner planner,
             Peers peers,
-            long process,
+            Roster roster,
             LongSupplier maxTailBytes) {
         this.table = TableLog.open(root, binding, resources);
         if (peers.self().isEmpty()) {
@@ -67,9 +69,10 @@ final class OpenTable {
         this.recovery = new Recovery(table);
         BackgroundJobs jobs = BackgroundJobs.of(table, planner, maxTailBytes);
         this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs));
-        StoreProof proof = new StoreProof(table.storage().store(), process);
+        StoreProof proof = new StoreProof(table.storage().store(), roster.process());
         this.router = new Router(table, peers, proof, currentLeader, recovery);
         this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
+        RollCall.attach(table, roster, router::callRoll);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
         this.earlyLookup = new EarlyLookup(table, keeper::isLocal);
         this.maintenance = new TableMaintenance(root, table, currentLeader, router, feed, recovery, keeper, peers);

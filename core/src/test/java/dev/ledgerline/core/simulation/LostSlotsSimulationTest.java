@@ -26,9 +26,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Three coordinators commit, read, take over and stall, and at some moment objects that the store had confirmed vanish.
- * A coordinator that never saw the lost end of a log cannot know of it until one that did has looked, so its answers
- * may disagree meanwhile, but only about versions that it had not seen, and only in a table that then stops. {@code
- * -Dseeds=1-10000} runs other seeds.
+ * All reach each other, so no answer may disagree with another. {@code -Dseeds=1-10000} runs other seeds.
  */
 class LostSlotsSimulationTest {
     private static final String SEEDS = System.getProperty("seeds", "1-60");
@@ -67,11 +65,9 @@ class LostSlotsSimulationTest {
         private final Map<String, Long> acknowledged = new HashMap<>();
 
         private final Map<Bench.Node, Plan> lastServed = new HashMap<>();
-        /** The version that each coordinator had when the end of the log was lost. Empty after any other loss. */
-        private final Map<Bench.Node, Long> seenAtLoss = new HashMap<>();
 
         private long newestAnswered;
-        private boolean hasDisagreed;
+
         private boolean isLoaded = true;
         private boolean isDamaged;
         private int files;
@@ -131,9 +127,6 @@ class LostSlotsSimulationTest {
                         case SLOTS -> slots.subList(from, Math.min(slots.size(), from + 1 + bench.random.nextInt(8)));
                         case FOLDER -> objects.list(folder, "", Integer.MAX_VALUE);
                     });
-            if (loss != Loss.FOLDER && objects.size(slots.get(slots.size() - 1)) < 0) {
-                nodes.forEach(node -> seenAtLoss.put(node, seenBy(node)));
-            }
         }
 
         /** Otherwise the loss took nothing that anyone needs, and every acknowledged commit is served. */
@@ -152,9 +145,7 @@ class LostSlotsSimulationTest {
                 }
             }
             assertThat(stopped).as("coordinators that refuse the table").isIn(0, nodes.size());
-            assertThat(hasDisagreed && stopped == 0)
-                    .as("going on after answers have disagreed")
-                    .isFalse();
+
             return stopped > 0;
         }
 
@@ -169,12 +160,10 @@ class LostSlotsSimulationTest {
                     .commitLines(add, add.length, CommitOptions.NONE)
                     .version();
             assertThat(version).as("the version of %s", path).isGreaterThan(before);
-            requireAgreement(
-                    node,
-                    version,
-                    !acknowledged.containsValue(version),
-                    "Version " + version + " was acknowledged twice");
-            requireAgreement(node, due, version > due, "Version " + version + " was acknowledged after " + due);
+            assertThat(acknowledged.values())
+                    .as("the versions acknowledged before")
+                    .doesNotContain(version);
+            assertThat(version).as("a version that is acknowledged").isGreaterThan(due);
             acknowledged.put(path, version);
             newestAnswered = Math.max(newestAnswered, version);
         }
@@ -198,13 +187,10 @@ class LostSlotsSimulationTest {
             assertThat(plan.paths().stream().map(acknowledged::get).filter(Objects::nonNull))
                     .as("the versions of the files of one plan")
                     .doesNotHaveDuplicates();
-            acknowledged.forEach((path, version) -> requireAgreement(
-                    node,
-                    version,
-                    plan.paths().contains(path) == (version <= plan.version()),
-                    "Version " + plan.version() + " is wrong about " + path + " of version " + version));
-            requireAgreement(
-                    node, due, plan.version() >= due, "Version " + plan.version() + " was served after " + due);
+            acknowledged.forEach((path, version) -> assertThat(plan.paths().contains(path))
+                    .as("whether version %d has %s of version %d", plan.version(), path, version)
+                    .isEqualTo(version <= plan.version()));
+            assertThat(plan.version()).as("a version that is served").isGreaterThanOrEqualTo(due);
             lastServed.put(node, plan);
             newestAnswered = Math.max(newestAnswered, plan.version());
             return plan;
@@ -215,12 +201,6 @@ class LostSlotsSimulationTest {
                     .mapToLong(TableStatus::version)
                     .max()
                     .orElse(0);
-        }
-
-        private void requireAgreement(Bench.Node node, long version, boolean holds, String otherwise) {
-            boolean mayDisagree = version > seenAtLoss.getOrDefault(node, Long.MAX_VALUE);
-            assertThat(holds || mayDisagree).as(otherwise).isTrue();
-            hasDisagreed |= !holds;
         }
 
         private void repeat(Bench.Node node, int meanPauseMillis, Runnable action) {

@@ -1,0 +1,79 @@
+package dev.ledgerline.core.sequence;
+
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.log.SlotId;
+import dev.ledgerline.core.runtime.SideBySide;
+import dev.ledgerline.core.store.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the other coordinators which slots of a log they have seen, and answers that from memory. The store alone cannot
+ * tell a log that has lost its last slots from a shorter one. Thread-safe.
+ */
+public final class RollCall {
+    public static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private final TableLog table;
+    private final Roster roster;
+    private final Feed.Line line;
+
+    private record Answer(String incarnation, List<SlotId> seen) {}
+
+    private RollCall(TableLog table, Roster roster, Feed.Line line) {
+        this.table = table;
+        this.roster = roster;
+        this.line = line;
+    }
+
+    public static void attach(TableLog table, Roster roster, Feed.Line line) {
+        table.head().check().askOthersWith(new RollCall(table, roster, line)::seenByOthers);
+    }
+
+    /**
+     * Returns no bytes unless this is the process that was meant, on the asker's store.
+     *
+     * @param table null if this process does not have it in memory
+     */
+    public static byte[] answer(@Nullable TableLog table, Roster roster, Feed.Question question) {
+        try {
+            if (question.term() != roster.process() || !roster.has(question.proof())) {
+                return new byte[0];
+            }
+        } catch (StoreException e) {
+            return new byte[0];
+        }
+        return Envelope.MESSAGE.seal(
+                table == null
+                        ? new Answer("", List.of())
+                        : new Answer(incarnationOf(table), table.head().seen()));
+    }
+
+    private List<SlotId> seenByOthers() {
+        List<Roster.Member> members = table.binding().record() == null ? List.of() : roster.reachable();
+        List<SlotId> seen = new CopyOnWriteArrayList<>();
+        SideBySide.run(
+                table.storage().platform(),
+                members.stream()
+                        .<Runnable>map(member -> () -> seen.addAll(seenBy(member)))
+                        .toList());
+        return seen;
+    }
+
+    private List<SlotId> seenBy(Roster.Member member) {
+        byte[] reply =
+                line.ask(member.address(), () -> Feed.Question.rollCall(member.process(), roster.process()), PATIENCE);
+        if (!Envelope.MESSAGE.isIntact(reply)) {
+            roster.noteSilent(member);
+            return List.of();
+        }
+        Answer answer = Envelope.MESSAGE.open("the reply of " + member.address(), reply, Answer.class);
+        return answer.incarnation().equals(incarnationOf(table)) ? answer.seen() : List.of();
+    }
+
+    private static String incarnationOf(TableLog table) {
+        return table.binding().placement().incarnation();
+    }
+}
