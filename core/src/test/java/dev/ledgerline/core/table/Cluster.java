@@ -252,7 +252,7 @@ final class Cluster implements AutoCloseable {
             feedPatience = patience;
             try {
                 return feedLink.carry(() -> at(peer).slotsAfter(table, question));
-            } catch (SimulatedCrash dead) {
+            } catch (SimulatedCrash | NoSuchElementException dead) {
                 return new byte[0];
             }
         }

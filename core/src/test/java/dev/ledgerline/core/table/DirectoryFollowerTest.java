@@ -27,7 +27,7 @@ class DirectoryFollowerTest {
                 cluster.clock.advance(Duration.ofSeconds(1));
             }
 
-            assertThat(questions).hasValue(2);
+            assertThat(questions).as("two for its word, and one roll call").hasValue(3);
         }
     }
 }

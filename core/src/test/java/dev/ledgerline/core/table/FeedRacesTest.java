@@ -233,10 +233,9 @@ class FeedRacesTest {
         for (int i = 0; i < 3; i++) {
             follower.assertCurrent();
         }
-        assertThat(questions).hasValue(1);
-
+        assertThat(questions).as("one for its word, and one roll call").hasValue(2);
         follower.ledger.follow();
-        assertThat(questions).hasValue(2);
+        assertThat(questions).hasValue(3);
 
         follower.feedLink = Cluster.Delivery::arrive;
         follower.ledger.follow();

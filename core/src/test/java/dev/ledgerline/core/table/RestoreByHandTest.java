@@ -121,6 +121,7 @@ class RestoreByHandTest {
         Node old = sequencerOfUndoneCommits(remote, 3);
         putBack(backup);
         Node other = start("b");
+        other.feedLink = cutOff -> new byte[0];
         TableFixture.takeOver(other.table());
         other.append(commits);
 
@@ -185,7 +186,9 @@ class RestoreByHandTest {
         Node follower = start("b");
         assertThat(follower.version()).isEqualTo(8);
         putBack(backup);
-        TableFixture.takeOver(start("a").table());
+        Node restarted = start("a");
+        restarted.feedLink = cutOff -> new byte[0];
+        TableFixture.takeOver(restarted.table());
 
         assertStopped(follower::version);
     }
