@@ -22,9 +22,9 @@ class RemoteProbeTest {
             writer.append(2);
 
             assertThat(slotsAskedByAProbe(follower))
-                    .as("two new slots, and the last that it knew")
-                    .containsExactly(known + 1, known + 2, known);
-            assertThat(slotsAskedByAProbe(follower)).as("none since").containsExactly(known + 2);
+                    .as("two new slots, the last that it knew, and the milestone")
+                    .containsExactly(known + 1, known + 2, known, known - 1);
+            assertThat(slotsAskedByAProbe(follower)).as("none since").containsExactly(known + 2, known - 1);
         }
     }
 
