@@ -108,6 +108,21 @@ class IcebergCatalogTest {
     }
 
     @Test
+    void keysPruneWhereBoundsCannot() {
+        String table = served.create("keyed");
+        served.send("PATCH " + table, "{\"keyColumns\":[\"note\"]}").expect(200);
+        for (int id = 0; id < 3; id++) {
+            served.commit(
+                    table, adds(id, id + 1).replace("\"size\"", "\"keys\":{\"note\":[\"n" + id + "\"]},\"size\""));
+        }
+        served.commit(table, adds(3, 4));
+
+        assertThat(ids("keyed", equal("note", "n1"))).containsExactly(1, 3);
+        assertThat(ids("keyed", in("note", "n0", "n2", "n9"))).containsExactly(0, 2, 3);
+        assertThat(ids("keyed", not(equal("note", "n1")))).hasSize(4);
+    }
+
+    @Test
     void theSpecificationsNewerSpellingsPruneToo() {
         served.commit(served.create("newer"), adds(0, 9));
         String id = "{'type':'reference','name':'id'}";
