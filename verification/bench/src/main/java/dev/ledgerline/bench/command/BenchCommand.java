@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
             LoadCommands.Soak.class,
             PartCommands.InProcessPlans.class,
             PartCommands.LargePlans.class,
+            PartCommands.Keys.class,
             PartCommands.StartUp.class,
             PartCommands.Checkpoint.class,
             PartCommands.EveryRoute.class,

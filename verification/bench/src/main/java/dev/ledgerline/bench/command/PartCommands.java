@@ -1,10 +1,12 @@
 package dev.ledgerline.bench.command;
 
 import dev.ledgerline.bench.parts.Checkpoints;
+import dev.ledgerline.bench.parts.KeyMerges;
 import dev.ledgerline.bench.parts.Plans;
 import dev.ledgerline.bench.parts.Routes;
 import dev.ledgerline.bench.rig.ClusterSettings;
 import dev.ledgerline.bench.rig.Workspace;
+import java.util.List;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,6 +28,23 @@ final class PartCommands {
         @Override
         int run(Workspace workspace, ClusterSettings settings) {
             return print(Plans.large(workspace, settings));
+        }
+    }
+
+    @Command(name = "keys", description = "Merges planned by sets of scattered ids.")
+    static final class Keys extends LocalBenchmark {
+        @Option(
+                names = "--keys",
+                split = ",",
+                paramLabel = "N",
+                converter = Count.class,
+                description = "The sets' sizes (default: ${DEFAULT-VALUE}).")
+        private List<Long> sizes = List.of(16_000L, 16_000L, 1_000_000L);
+
+        @Override
+        int run(Workspace workspace, ClusterSettings settings) {
+            KeyMerges.measure(workspace, settings, sizes, out());
+            return 0;
         }
     }
 

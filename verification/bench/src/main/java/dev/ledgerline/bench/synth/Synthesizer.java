@@ -4,6 +4,7 @@ import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.model.Arrivals;
 import dev.ledgerline.bench.model.FileNumbers;
 import dev.ledgerline.bench.model.Hashes;
+import dev.ledgerline.bench.model.Journeys;
 import dev.ledgerline.bench.model.Shipments;
 import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.model.Windows;
@@ -37,6 +38,9 @@ public final class Synthesizer {
 
     /** A generator's batch, and a run writer with the part that it is building. */
     private static final long WRITER_BYTES = 192L << 20;
+
+    /** Twice its size, since a pass of the sort holds its input and its output. */
+    private static final int SPILLED_BYTES_PER_KEY = 10;
 
     private record WindowRuns(
             List<RunRef> adds, List<RunRef> deadRows, List<Rows> deadPositions, List<RunRef> dropped) {
@@ -74,7 +78,8 @@ public final class Synthesizer {
         // Without a cache, which would fill the local disk with what is not read again.
         Runs runs = new Runs(Catalog.placementOf(root, name).logFolder(Stores.open(root.location())), resources);
         long bornSlot = seeder.bornSlot();
-        try (Threads threads = new Threads("synth", threadCount(root))) {
+        try (Threads threads =
+                new Threads("synth", threadCount(root, resources.disk().capBytes()))) {
             List<Future<WindowRuns>> written = windows.all().stream()
                     .map(window ->
                             threads.submit(() -> writeRuns(window, new RunGenerator(table, runs, bornSlot, progress))))
@@ -125,13 +130,16 @@ public final class Synthesizer {
         return PathOrder.sorted(numbers.toArray(), table.names());
     }
 
-    /** One for each core, and another while that waits for a remote store; or as many as half the heap holds. */
-    private int threadCount(Store store) {
+    /** One for each core, and another while that waits for a remote store; or as many as half the heap and the spill cap hold. */
+    private int threadCount(Store store, long spillCapBytes) {
         long mostFiles = windows.all().stream()
                 .mapToLong(window -> Math.max(window.to() - window.from(), window.droppedFiles()))
                 .max()
                 .orElseThrow();
         long fitting = Runtime.getRuntime().maxMemory() / 2 / (WRITER_BYTES + mostFiles * PathOrder.BYTES_PER_FILE);
+        if (table.keyColumn() != null) {
+            fitting = Math.min(fitting, spillCapBytes / (mostFiles * Journeys.IDS_PER_FILE * SPILLED_BYTES_PER_KEY));
+        }
         return (int) Math.max(
                 1, Math.min(fitting, Runtime.getRuntime().availableProcessors() * (store.isRemote() ? 2L : 1L)));
     }
