@@ -5,6 +5,7 @@ import static dev.ledgerline.core.action.JsonBuffer.literal;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.BytesVector;
+import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
@@ -41,18 +42,26 @@ public final class ActionWriter {
     /**
      * Files as a scan plan lists them. Whether their commit changed data is no property of a file, so it is left out.
      */
-    public void planAdds(Run run, RoaringBitmap rows, boolean withStats, JsonBuffer out) {
+    public void planAdds(EntryBatch files, boolean withStats, JsonBuffer out) {
         if (withStats) {
-            addsWithStats(run, rows, RowBatch.DATA_CHANGE, out);
+            for (EntryBatch.Stretch some : files.stretches()) {
+                addsWithStats(some.run(), RoaringBitmap.bitmapOf(files.ascendingRows(some)), RowBatch.DATA_CHANGE, out);
+            }
             return;
         }
-        EntryCursor entry = entries(run, rows);
-        while (entry.advance()) {
-            out.raw(ADD).string(entry.pathBytes(), 0, entry.pathLength());
-            fileFields(entry.size(), entry.modificationTime(), entry.flags() | RowBatch.DATA_CHANGE, out);
-            partitionValues(entry.partitionDictionary(), entry.partitionId(), out);
+        int[] offsets = files.pathOffsets();
+        for (int i = 0; i < files.count(); i++) {
+            out.raw(ADD).string(files.pathBytes(), offsets[i], offsets[i + 1] - offsets[i]);
+            fileFields(files.size(i), files.modificationTime(i), files.flags(i) | RowBatch.DATA_CHANGE, out);
+            partitionValues(files.partitionValues(), files.partitionId(i), out);
             out.raw(END);
         }
+    }
+
+    public void planAdds(Run run, RoaringBitmap rows, boolean withStats, JsonBuffer out) {
+        EntryBatch files = new EntryBatch();
+        files.addRows(run, rows);
+        planAdds(files, withStats, out);
     }
 
     /** Adds as they were committed. */

@@ -6,11 +6,10 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.run.BlockReader;
-import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.RowBatch;
-import dev.ledgerline.core.run.Run;
 import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Writes files as one record batch of {@link ArrowFormat}'s schema, straight from the heap. */
@@ -21,7 +20,6 @@ final class ArrowEncoder implements PlanFormat.Encoder {
     private final ArrowPartitions partitions;
     private final byte @Nullable [] root;
     private final @Nullable StatsColumn stats;
-    private @Nullable EntryCursor cursor;
     private ByteBuffer sizes = ArrowFrames.allocate(0);
     private ByteBuffer modificationTimes = ArrowFrames.allocate(0);
 
@@ -33,14 +31,14 @@ final class ArrowEncoder implements PlanFormat.Encoder {
     }
 
     @Override
-    public ByteBuffer encode(List<Selection> files) {
-        int rows = Selection.count(files);
+    public ByteBuffer encode(EntryBatch files) {
+        int rows = files.count();
         paths.start(rows);
         roots.start(root == null ? 0 : rows);
         partitions.start(rows);
         sizes = ArrowFrames.reuse(sizes, rows * Long.BYTES);
         modificationTimes = ArrowFrames.reuse(modificationTimes, rows * Long.BYTES);
-        files.forEach(this::addEntries);
+        addEntries(files);
 
         paths.addTo(frames);
         frames.addArray(rows, 0, ArrowText.NO_NULLS, sizes.flip());
@@ -50,23 +48,21 @@ final class ArrowEncoder implements PlanFormat.Encoder {
             roots.addTo(frames);
         }
         if (stats != null) {
-            stats.of(files, rows).addTo(frames);
+            stats.of(files).addTo(frames);
         }
         return frames.endBatch(rows);
     }
 
-    private void addEntries(Selection selection) {
-        Run run = selection.run();
-        EntryCursor entry = cursor == null ? run.entries(selection.rows()) : cursor.restart(run, selection.rows());
-        cursor = entry;
-        while (entry.advance()) {
-            paths.bytes().raw(entry.pathBytes(), 0, entry.pathLength());
+    private void addEntries(EntryBatch files) {
+        int[] offsets = files.pathOffsets();
+        for (int i = 0; i < files.count(); i++) {
+            paths.bytes().raw(files.pathBytes(), offsets[i], offsets[i + 1] - offsets[i]);
             paths.endValue(true);
-            sizes.putLong(entry.size());
-            modificationTimes.putLong(entry.modificationTime());
-            partitions.add(entry.partitionDictionary(), entry.partitionId());
+            sizes.putLong(files.size(i));
+            modificationTimes.putLong(files.modificationTime(i));
+            partitions.add(files.partitionValues(), files.partitionId(i));
             if (root != null) {
-                roots.add((entry.flags() & RowBatch.EXTERNAL) == 0 ? null : root);
+                roots.add((files.flags(i) & RowBatch.EXTERNAL) == 0 ? null : root);
             }
         }
     }
@@ -82,14 +78,14 @@ final class ArrowEncoder implements PlanFormat.Encoder {
             this.writer = new ActionWriter(table);
         }
 
-        ArrowText of(List<Selection> files, int rows) {
-            texts.start(rows);
-            for (Selection selection : files) {
-                int[] chosen = selection.rows().toArray();
+        ArrowText of(EntryBatch files) {
+            texts.start(files.count());
+            for (EntryBatch.Stretch some : files.stretches()) {
+                int[] chosen = files.ascendingRows(some);
                 wholeRows.clear();
-                blocks.readRows(selection.run(), chosen, 0, chosen.length, wholeRows);
-                for (int row = 0; row < chosen.length; row++) {
-                    texts.endValue(writer.stats(wholeRows, row, texts.bytes()));
+                blocks.readRows(some.run(), chosen, 0, chosen.length, wholeRows);
+                for (int i = some.from(); i < some.to(); i++) {
+                    texts.endValue(writer.stats(wholeRows, Arrays.binarySearch(chosen, files.row(i)), texts.bytes()));
                 }
             }
             return texts;

@@ -51,6 +51,7 @@ final class ArrowPartitions {
         }
         values.start(count * names.length);
         rows = count;
+        dictionary = null;
     }
 
     private void writeKeys(int capacity) {

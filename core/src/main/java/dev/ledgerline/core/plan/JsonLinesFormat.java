@@ -21,8 +21,8 @@ record JsonLinesFormat(TableDefinition table, long version, boolean withStats) i
         JsonBuffer lines = new JsonBuffer(0);
         return files -> {
             lines.clear();
-            lines.makeRoom(Selection.count(files) * EXPECTED_LINE_BYTES);
-            files.forEach(selection -> writer.planAdds(selection.run(), selection.rows(), withStats, lines));
+            lines.makeRoom(files.count() * EXPECTED_LINE_BYTES);
+            writer.planAdds(files, withStats, lines);
             return lines.view();
         };
     }

@@ -2,8 +2,8 @@ package dev.ledgerline.core.plan;
 
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.RowSizes;
+import dev.ledgerline.core.run.EntryBatch;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /**
  * How a plan is written: a header, chunks of files that may be encoded in parallel and sent in any order, a trailer.
@@ -31,6 +31,6 @@ public interface PlanFormat {
     /** Turns files into bytes. For one thread at a time. */
     interface Encoder {
         /** The buffer is valid until the next call. */
-        ByteBuffer encode(List<Selection> files);
+        ByteBuffer encode(EntryBatch files);
     }
 }

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.plan;
 
 import dev.ledgerline.core.disk.SlowReads;
+import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.PageIn;
 import dev.ledgerline.core.run.Staging;
 import dev.ledgerline.core.runtime.Cores;
@@ -19,7 +20,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scan implements AutoCloseable {
     /** Whichever thread comes first encodes it. */
-    private record Chunk(PlanFormat.Encoder encoder, int files, FutureTask<ByteBuffer> bytes) {}
+    private record Chunk(Encoder encoder, int files, FutureTask<ByteBuffer> bytes) {}
+
+    /** Reads and encodes one chunk after another, with the same buffers. */
+    private final class Encoder {
+        private final EntryBatch entries = new EntryBatch();
+        private final PlanFormat.Encoder output = format.newEncoder();
+
+        ByteBuffer encode(Backlog.Piece piece) {
+            entries.clear(piece.files());
+            piece.open(policy.hasStatistics).forEach(files -> entries.addRows(files.run(), files.rows()));
+            return output.encode(entries);
+        }
+    }
 
     private final Cores cores;
     private final SlowReads slowReads;
@@ -28,9 +41,9 @@ public final class Scan implements AutoCloseable {
     private final ChunkPolicy policy;
     private final Staging staging;
     private final Backlog backlog = new Backlog();
-    private final Queue<PlanFormat.Encoder> idleEncoders = new ArrayDeque<>();
+    private final Queue<Encoder> idleEncoders = new ArrayDeque<>();
     /** Their buffers are the caller's until it has pulled all that is ready. */
-    private final List<PlanFormat.Encoder> lentEncoders = new ArrayList<>();
+    private final List<Encoder> lentEncoders = new ArrayList<>();
 
     private final Queue<Chunk> ahead = new ArrayDeque<>();
     private final Queue<ByteBuffer> ready = new ArrayDeque<>();
@@ -147,8 +160,8 @@ public final class Scan implements AutoCloseable {
     private List<Chunk> newChunks(int most, int filesEach) {
         List<Chunk> chunks = new ArrayList<>();
         for (Backlog.Piece piece : backlog.take(most, filesEach)) {
-            PlanFormat.Encoder encoder = idleEncoders.isEmpty() ? format.newEncoder() : idleEncoders.remove();
-            FutureTask<ByteBuffer> bytes = new FutureTask<>(() -> encoder.encode(piece.open(policy.hasStatistics)));
+            Encoder encoder = idleEncoders.isEmpty() ? new Encoder() : idleEncoders.remove();
+            FutureTask<ByteBuffer> bytes = new FutureTask<>(() -> encoder.encode(piece));
             chunks.add(new Chunk(encoder, piece.files(), bytes));
         }
         return chunks;

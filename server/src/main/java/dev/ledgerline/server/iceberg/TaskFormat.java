@@ -10,9 +10,8 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.plan.PlanFormat;
-import dev.ledgerline.core.plan.Selection;
 import dev.ledgerline.core.run.DoubleVector;
-import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
@@ -111,11 +110,11 @@ final class TaskFormat implements PlanFormat {
         private final FileValues values = new FileValues(partitionTypes);
 
         @Override
-        public ByteBuffer encode(List<Selection> files) {
+        public ByteBuffer encode(EntryBatch files) {
             out.clear();
-            for (Selection selection : files) {
-                for (EntryCursor entry = selection.run().entries(selection.rows()); entry.advance(); ) {
-                    write(selection.run().ref().id(), entry, values.seek(selection.run(), entry.row()));
+            for (EntryBatch.Stretch some : files.stretches()) {
+                for (int entry : files.inRowOrder(some)) {
+                    write(some.run().ref().id(), files, entry, values.seek(some.run(), files.row(entry)));
                 }
             }
             return out.view();
@@ -132,19 +131,20 @@ final class TaskFormat implements PlanFormat {
             return false;
         }
 
-        private void write(RunId run, EntryCursor entry, int index) {
-            boolean withheld = checked.isMisplaced(run, entry.row());
+        private void write(RunId run, EntryBatch files, int entry, int index) {
+            boolean withheld = checked.isMisplaced(run, files.row(entry));
             LongVector counts = values.recordCounts();
+            int[] offsets = files.pathOffsets();
             fullPath.clear();
-            fullPath.raw((entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder)
-                    .raw(entry.pathBytes(), 0, entry.pathLength());
+            fullPath.raw((files.flags(entry) & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder)
+                    .raw(files.pathBytes(), offsets[entry], offsets[entry + 1] - offsets[entry]);
             // JSON has no number for NaN. Under the spec without fields, a client takes the values from the file.
             boolean fromFile =
-                    reader != Reader.PYICEBERG && isNaN(index) && checked.holdsPartitionValues(run, entry.row());
+                    reader != Reader.PYICEBERG && isNaN(index) && checked.holdsPartitionValues(run, files.row(entry));
             out.raw(fromFile ? startWithoutPartition : start).string(fullPath.array(), 0, fullPath.size());
-            out.raw(SIZE).number(entry.size());
+            out.raw(SIZE).number(files.size(entry));
             out.raw(RECORDS)
-                    .number(counts.isPresent(index) ? counts.get(index) : checked.recordCount(run, entry.row()));
+                    .number(counts.isPresent(index) ? counts.get(index) : checked.recordCount(run, files.row(entry)));
             out.raw(PARTITION);
             for (int column = 0; !fromFile && column < partitionTypes.size(); column++) {
                 if (column > 0) {
