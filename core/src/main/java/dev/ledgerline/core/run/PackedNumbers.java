@@ -15,6 +15,11 @@ public record PackedNumbers(byte[] bytes, int start, int width, long base, long 
         return new PackedNumbers(in.bytes, in.skip(BitPacking.packedBytes(count, width)), width, base, step);
     }
 
+    public long get(int position) {
+        int bit = position * width;
+        return base + step * (LittleEndian.getLong(bytes, start + (bit >>> 3)) >>> (bit & 7) & mask());
+    }
+
     /** Puts the values {@code [from, to)} at the front of {@code into}. */
     public void unpack(int from, int to, long[] into) {
         long mask = mask();
