@@ -18,6 +18,7 @@ import pyarrow.parquet as pq
 from . import _checksums, _partitions
 from ._conform import to_stored
 from ._folder import Folder, open_folder, store_errors
+from ._keys import MAX_FILE_KEYS, keys
 from ._routes import TableRoutes, target
 from ._schema import Column, columns_of, find
 from ._statistics import statistics
@@ -40,6 +41,7 @@ class _NewFile:
 def append(routes: TableRoutes, rows: pa.Table, options: dict[str, object]) -> int:
     table = routes.describe()
     columns = columns_of(table)
+    key_columns = [find(columns, name) for name in table.get("keyColumns", [])]
     files = _lay_out(rows, columns, table["partitionBy"])
     if not files and options["epoch"] is None:
         return int(table["version"])
@@ -50,7 +52,7 @@ def append(routes: TableRoutes, rows: pa.Table, options: dict[str, object]) -> i
     now_millis = max(time.time_ns() // 1_000_000, routes.coordinator_millis)
     with store_errors(location), ThreadPoolExecutor(_PARALLEL_FILES) as threads:
         notes = _write_notes(folder, table["id"], paths, now_millis)
-        adds = list(threads.map(lambda file: _store(folder, file, columns, now_millis), files))
+        adds = list(threads.map(lambda file: _store(folder, file, columns, key_columns, now_millis), files))
 
     def require_files() -> None:
         # A writer that may not read the folder goes unchecked.
@@ -83,7 +85,7 @@ def _lay_out(rows: pa.Table, columns: Sequence[Column], partition_by: Sequence[s
     for name in partition_by:
         if name.lower() not in given:
             raise SchemaError(f"The rows lack the partition column '{name}'. Add it, even if it is null.")
-    rows_per_file = max(1, stored.num_rows * _FILE_BYTES_IN_MEMORY // max(1, stored.nbytes))
+    rows_per_file = min(MAX_FILE_KEYS, max(1, stored.num_rows * _FILE_BYTES_IN_MEMORY // max(1, stored.nbytes)))
     return [
         _NewFile(_partitions.new_path(values), values, part[start : start + rows_per_file])
         for values, part in _partitions.split(stored, [find(columns, name) for name in partition_by])
@@ -100,13 +102,16 @@ def _write_notes(folder: Folder, table_id: str, paths: Sequence[str], now_millis
     return names
 
 
-def _store(folder: Folder, file: _NewFile, columns: Sequence[Column], now_millis: int) -> dict[str, Any]:
+def _store(
+    folder: Folder, file: _NewFile, columns: Sequence[Column], key_columns: Sequence[Column], now_millis: int
+) -> dict[str, Any]:
     sink = pa.BufferOutputStream()
     with pq.ParquetWriter(sink, file.rows.schema, compression="snappy", store_schema=False) as writer:
         writer.write_table(file.rows)
         writer.add_key_value_metadata(_checksums.BLANK_CLAIM)
     content = _checksums.with_checksums(memoryview(sink.getvalue()).cast("B"))
     stats = statistics(file.rows, columns)
+    described = {"keys": keys(file.rows, key_columns)} if key_columns else {}
     folder.create(file.path, content)
     return {
         "path": file.path,
@@ -114,6 +119,7 @@ def _store(folder: Folder, file: _NewFile, columns: Sequence[Column], now_millis
         "modificationTime": now_millis,
         "partitionValues": file.partition_values,
         "stats": stats,
+        **described,
     }
 
 

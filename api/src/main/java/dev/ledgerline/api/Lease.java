@@ -23,6 +23,7 @@ public record Lease(
         @Nullable JsonNode work) {
     public static final String MERGE = "merge";
     public static final String COMPACTION = "compaction";
+    public static final String KEYS = "keys";
     public static final Duration DURATION = Duration.ofSeconds(10);
 
     public Lease {

@@ -11,13 +11,19 @@ import dev.ledgerline.command.Counts;
 import dev.ledgerline.command.DataFileCheck;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.fill.KeyCheck;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
+import dev.ledgerline.parquet.StoredKeys;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -25,6 +31,8 @@ import org.roaringbitmap.RoaringBitmap;
 final class DataVerifier {
     private static final int BATCH_FILES = 1_000;
     private static final int LISTED_PROBLEMS = 100;
+    private static final long KEYS_HEAP_BYTES = 256 << 20;
+    private static final long KEYS_DISK_BYTES = 4L << 30;
 
     private final DataFileCheck check =
             ServiceLoader.load(DataFileCheck.class).findFirst().orElseThrow();
@@ -48,6 +56,17 @@ final class DataVerifier {
                 verifier.check(plan.toList());
             }
         }
+        // Plans do not list keys, so they are read from the store.
+        verifier.checkKeys((check, resources) -> {
+            String location = verifier.info.location();
+            try (Ledger ledger = Ledger.embedded(
+                    Stores.open(location.substring(0, location.lastIndexOf('/')), resources), resources)) {
+                ledger.table(table.name(), verifier.info.id())
+                        .read(At.version(version))
+                        .files()
+                        .forEach(check::check);
+            }
+        });
         return verifier.findings();
     }
 
@@ -65,7 +84,19 @@ final class DataVerifier {
                 verifier.check(DataFile.parse(new ByteArrayInputStream(lines.array(), 0, lines.size())));
             }
         }
+        verifier.checkKeys((check, resources) -> view.files().forEach(check::check));
         return verifier.findings();
+    }
+
+    private void checkKeys(BiConsumer<KeyCheck, Resources> onEachRun) {
+        if (info.keyColumns().isEmpty()) {
+            return;
+        }
+        try (Resources resources = Resources.temporary(
+                Math.min(KEYS_HEAP_BYTES, Runtime.getRuntime().maxMemory()), KEYS_DISK_BYTES)) {
+            StoredKeys files = new StoredKeys(info.definition(), info.location(), resources);
+            onEachRun.accept(new KeyCheck(info.definition(), files, resources.memory(), problems::add), resources);
+        }
     }
 
     private void check(List<DataFile> files) {

@@ -2,14 +2,17 @@ package dev.ledgerline.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.Periods;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.AtOptions;
+import dev.ledgerline.command.Counts;
 import dev.ledgerline.command.TextTable;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -24,7 +27,7 @@ final class DescribeCommand extends TableCommand {
     @Override
     void run(TableClient table) throws IOException {
         TableInfo info = table.describe(at.at());
-        output.print(info, () -> summary(info) + "\n" + columns(info));
+        output.print(info, () -> summary(info) + keys(table, info) + "\n" + columns(info));
     }
 
     private static TextTable summary(TableInfo info) {
@@ -44,6 +47,33 @@ final class DescribeCommand extends TableCommand {
         }
         info.properties().forEach((name, value) -> summary.row("Property", name + "=" + value));
         return info.root() == null ? summary : summary.row("Imported from", info.root());
+    }
+
+    private String keys(TableClient table, TableInfo info) {
+        if (info.keyColumns().isEmpty() || !at.at().isNewest()) {
+            return "";
+        }
+        KeyProgress progress = table.keyProgress();
+        StringJoiner lines = new StringJoiner("\n", "\n", "\n");
+        lines.add(String.format(
+                Locale.ROOT,
+                "Keys are known for %,d of %s.",
+                Math.max(0, info.liveFiles() - progress.filesWithoutKeys()),
+                Counts.count(info.liveFiles(), "file")));
+        if (progress.filesWithoutKeys() > progress.unreadableFiles()) {
+            lines.add(
+                    progress.hasWorkers()
+                            ? "Workers are filling the others in."
+                            : "No worker is running to fill the others in. Start one with 'ledgerline worker'.");
+        }
+        if (progress.unreadableFiles() > 0) {
+            lines.add(Counts.count(progress.unreadableFiles(), "file") + " could not be read, and will be tried again: "
+                    + progress.problem());
+        }
+        if (progress.awaitsCommit()) {
+            lines.add("The keys that were filled in at this version count from the next commit on.");
+        }
+        return lines.toString();
     }
 
     private static TextTable columns(TableInfo info) {

@@ -24,7 +24,7 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Option(
             names = "--data",
-            description = "Also read every data file, and compare it with its entry: size, types and statistics.")
+            description = "Also read every data file, and compare it with its entry: size, types, statistics and keys.")
     private boolean data;
 
     /** The coordinator's report, with the data files' problems if they were read. */

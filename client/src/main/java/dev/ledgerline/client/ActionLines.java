@@ -2,6 +2,8 @@ package dev.ledgerline.client;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * {@link UncheckedIOException}.
  */
 final class ActionLines implements ActionSink, AutoCloseable {
+    private static final ObjectWriter UNFLUSHED =
+            Json.mapper().writer().without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
+
     private interface Value {
         void write() throws IOException;
     }
@@ -52,6 +57,10 @@ final class ActionLines implements ActionSink, AutoCloseable {
             // As a string, the caller's text cannot break out of its line.
             optional("stats", file.stats());
             optional("root", file.root());
+            if (!file.keys().isEmpty()) {
+                json.writeFieldName("keys");
+                UNFLUSHED.writeValue(json, file.keys());
+            }
             endAction(file.dataChange());
         });
     }

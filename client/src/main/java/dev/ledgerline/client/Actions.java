@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 public final class Actions {
     private static final String JSON_LINES = PlanFormat.JSON_LINES.mediaType();
     private static final int LARGEST_BUFFERED_COUNT = 256;
+    private static final int MOST_BUFFERED_KEYS = 1 << 20;
     private static final int COPY_BYTES = 64 << 10;
 
     private final UnaryOperator<Request> attach;
@@ -36,7 +37,13 @@ public final class Actions {
             adds.forEach(sink::add);
             removes.forEach(sink::remove);
         };
-        return adds.size() + removes.size() <= LARGEST_BUFFERED_COUNT ? buffered(source) : streamed(source);
+        boolean isSmall = adds.size() + removes.size() <= LARGEST_BUFFERED_COUNT
+                && adds.stream()
+                                .flatMap(file -> file.keys().values().stream())
+                                .mapToLong(Keys::count)
+                                .sum()
+                        <= MOST_BUFFERED_KEYS;
+        return isSmall ? buffered(source) : streamed(source);
     }
 
     /** Calls {@code source} once, now, and keeps its actions in memory. */

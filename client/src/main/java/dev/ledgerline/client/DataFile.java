@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param stats Delta Lake's statistics as JSON text, so that every number stays exact
  * @param dataChange false if the commit that adds the file only rearranges rows
  * @param root the read-only folder that holds an imported file
+ * @param keys by key column. Plans do not list them, so an entry that is added again lacks them until workers have read them
  */
 public record DataFile(
         String path,
@@ -26,7 +27,19 @@ public record DataFile(
         Map<String, @Nullable String> partitionValues,
         @Nullable String stats,
         boolean dataChange,
-        @Nullable String root) {
+        @Nullable String root,
+        Map<String, Keys> keys) {
+    /** A file without keys. */
+    public DataFile(
+            String path,
+            long size,
+            long modificationTime,
+            Map<String, @Nullable String> partitionValues,
+            @Nullable String stats,
+            boolean dataChange,
+            @Nullable String root) {
+        this(path, size, modificationTime, partitionValues, stats, dataChange, root, Map.of());
+    }
 
     public static DataFile of(String path, long size) {
         return new DataFile(path, size, 0, Map.of(), null, true, null);
@@ -49,19 +62,23 @@ public record DataFile(
     }
 
     public DataFile withModificationTime(long modificationTime) {
-        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root);
+        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, keys);
     }
 
     public DataFile withPartitionValues(Map<String, @Nullable String> partitionValues) {
-        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root);
+        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, keys);
     }
 
     public DataFile withStats(@Nullable String stats) {
-        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root);
+        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, keys);
     }
 
     public DataFile withDataChange(boolean dataChange) {
-        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root);
+        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, keys);
+    }
+
+    public DataFile withKeys(Map<String, Keys> keys) {
+        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, keys);
     }
 
     /** Where the file lies, given its table's {@link TableInfo#location()}. */

@@ -7,6 +7,7 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.KeySetInfo;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
@@ -321,6 +322,11 @@ public final class TableClient {
 
     public VerifyReport verify() {
         return transport.send(routes.read("POST", "/verify").lengthy(), VerifyReport.class);
+    }
+
+    /** How far workers have got with the files that came without keys. */
+    public KeyProgress keyProgress() {
+        return transport.send(routes.read("GET", "/keys"), KeyProgress.class);
     }
 
     /**

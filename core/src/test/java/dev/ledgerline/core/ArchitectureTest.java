@@ -44,6 +44,7 @@ class ArchitectureTest {
             "job",
             "checkpoint",
             "compaction",
+            "fill",
             "cleanup",
             "commit",
             "merge",

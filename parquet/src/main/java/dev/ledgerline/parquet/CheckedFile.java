@@ -3,6 +3,7 @@ package dev.ledgerline.parquet;
 import static dev.ledgerline.parquet.Checksums.BLOCK_BYTES;
 
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,27 @@ public final class CheckedFile {
         byte[] end = file.tail(Checksums.FIRST_READ_BYTES);
         checksums = Checksums.of(file, end);
         tail = checksums == null ? end : checksums.tail();
+    }
+
+    /** The same file, read through its checksums. One request fetches all of a small one. Not thread-safe. */
+    static FileBytes checking(FileBytes file) {
+        byte[] end = file.tail(STEP_BYTES);
+        long endStart = file.size() - end.length;
+        CheckedFile checked = new CheckedFile(new FileBytes(file.name(), file.size(), (position, into, at, length) -> {
+            if (position >= endStart) {
+                System.arraycopy(end, (int) (position - endStart), into, at, length);
+            } else {
+                file.ranges().read(position, into, at, length);
+            }
+        }));
+        return new FileBytes(file.name(), file.size(), checked::readFully);
+    }
+
+    private void readFully(long position, byte[] into, int at, int length) {
+        Objects.checkFromIndexSize(position, length, file.size());
+        for (int done = 0; done < length; ) {
+            done += read(position + done, into, at + done, length - done);
+        }
     }
 
     /** Tests all of a file on this machine, on all cores. */

@@ -52,6 +52,7 @@ final class ChunkParser {
             case 2 -> thrift.elements(index -> encoding(Encoding.findByValue(thrift.readI32())));
             case 4 -> chunk.setCodec(CompressionCodec.findByValue(thrift.readI32()));
             case 5 -> chunk.setNum_values(thrift.readI64());
+            case 6 -> chunk.setTotal_uncompressed_size(thrift.readI64());
             case 7 -> chunk.setTotal_compressed_size(thrift.readI64());
             case 9 -> chunk.setData_page_offset(thrift.readI64());
             case 11 -> chunk.setDictionary_page_offset(thrift.readI64());

@@ -132,7 +132,7 @@ final class ConstantChunk {
     /** Tests the numbers of Parquet's mix of repeated and bit-packed runs. */
     private static boolean allOfRuns(ByteBuffer runs, int width, int count, IntPredicate test) {
         for (long left = count; left > 0; ) {
-            long header = varint(runs);
+            long header = PageNumbers.varint(runs);
             boolean isPacked = (header & 1) == 1;
             int groups = Math.toIntExact(header >>> 1);
             int length = (int) Math.min(left, isPacked ? (long) groups * Byte.SIZE : groups);
@@ -142,31 +142,11 @@ final class ConstantChunk {
             int whole = numbers / Byte.SIZE;
             // Eight numbers fill whole bytes, so groups that equal the last whole one need no test.
             int skipped = whole > 1 && repeats(run, width, whole) ? (whole - 1) * Byte.SIZE : 0;
-            if (!all(numbers - skipped, i -> test.test(unpack(run, skipped + i, width)))) {
+            if (!all(numbers - skipped, i -> test.test((int) PageNumbers.unpack(run, skipped + i, width)))) {
                 return false;
             }
             left -= length;
         }
         return true;
-    }
-
-    private static long varint(ByteBuffer bytes) {
-        long number = 0;
-        for (int shift = 0; ; shift += 7) {
-            byte next = bytes.get();
-            number |= (next & 0x7FL) << shift;
-            if (next >= 0) {
-                return number;
-            }
-        }
-    }
-
-    private static int unpack(ByteBuffer packed, int index, int width) {
-        int number = 0;
-        for (int bit = 0; bit < width; bit++) {
-            long at = (long) index * width + bit;
-            number |= ((packed.get((int) (at / Byte.SIZE)) >> (int) (at % Byte.SIZE)) & 1) << bit;
-        }
-        return number;
     }
 }

@@ -41,14 +41,18 @@ public final class PageChecksums {
                 // A writer gives all pages a checksum, or none.
                 return true;
             }
-            CRC32 checksum = new CRC32();
-            checksum.update(pages.readNBytes(Math.max(0, header.getCompressed_page_size())));
-            if ((int) checksum.getValue() != header.getCrc()) {
+            if (!matches(header, pages.readNBytes(Math.max(0, header.getCompressed_page_size())))) {
                 return false;
             }
             values += valuesIn(header);
         }
         return true;
+    }
+
+    static boolean matches(PageHeader header, byte[] body) {
+        CRC32 checksum = new CRC32();
+        checksum.update(body);
+        return (int) checksum.getValue() == header.getCrc();
     }
 
     private static int valuesIn(PageHeader header) {

@@ -2,6 +2,7 @@ package dev.ledgerline.parquet;
 
 import io.airlift.compress.Decompressor;
 import io.airlift.compress.lz4.Lz4Decompressor;
+import io.airlift.compress.lz4.Lz4HadoopStreams;
 import io.airlift.compress.snappy.SnappyDecompressor;
 import io.airlift.compress.zstd.ZstdDecompressor;
 import java.io.ByteArrayInputStream;
@@ -22,7 +23,8 @@ public final class PageCodecs {
             case SNAPPY -> expand(new SnappyDecompressor(), body, offset, size);
             case ZSTD -> expand(new ZstdDecompressor(), body, offset, size);
             case LZ4_RAW -> expand(new Lz4Decompressor(), body, offset, size);
-            case GZIP -> gunzip(body, offset, size);
+            case LZ4 -> readAll(new Lz4HadoopStreams().createInputStream(streamOf(body, offset)), size);
+            case GZIP -> readAll(new GZIPInputStream(streamOf(body, offset)), size);
             default -> throw new IOException("its compression, " + codec + ", is not supported");
         };
     }
@@ -35,8 +37,12 @@ public final class PageCodecs {
         return expanded;
     }
 
-    private static byte[] gunzip(byte[] body, int offset, int size) throws IOException {
-        try (InputStream expanded = new GZIPInputStream(new ByteArrayInputStream(body, offset, body.length - offset))) {
+    private static InputStream streamOf(byte[] body, int offset) {
+        return new ByteArrayInputStream(body, offset, body.length - offset);
+    }
+
+    private static byte[] readAll(InputStream expanded, int size) throws IOException {
+        try (expanded) {
             return expanded.readNBytes(size);
         }
     }

@@ -1,8 +1,10 @@
 package dev.ledgerline.parquet;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
+import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.store.Store;
 import java.io.EOFException;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -64,16 +67,11 @@ public record Pages(MemoryBudget memory, Use use, Store store, String name, Sema
                     in.skipNBytes(header.compressed_page_size);
                     continue;
                 }
-                if (header.compressed_page_size > in.available() || header.uncompressed_page_size < 0) {
-                    throw new EOFException("A page is longer than its column.");
-                }
-                long bytes = (long) header.compressed_page_size + header.uncompressed_page_size;
+                long bytes = bytesOf(header, in);
                 int permits = Math.max(0, (int) Math.min(bytes, shareBytes(memory, use)));
                 share.acquireUninterruptibly(permits);
                 try (Reservation page = memory.reserve(use, "reading a page of " + name, bytes)) {
-                    byte[] body = new byte[header.compressed_page_size];
-                    in.readNBytes(body, 0, body.length);
-                    if (!test.test(expand(header, body, chunk))) {
+                    if (!test.test(expand(header, bodyOf(header, in), chunk))) {
                         return false;
                     }
                 } finally {
@@ -82,6 +80,43 @@ public record Pages(MemoryBudget memory, Use use, Store store, String name, Sema
             }
             return true;
         }
+    }
+
+    /**
+     * Hands over each page of a chunk, for a caller that accounts for the memory itself. Damage may throw any exception.
+     *
+     * @throws LedgerlineException {@code too_large} for a page that takes over {@code mostBytes}
+     */
+    static void forEach(FileBytes file, StoredChunk chunk, long mostBytes, Consumer<Page> reader) throws IOException {
+        InputStream in = StoredChunk.pagesIn(file, chunk.metadata());
+        for (long values = 0; values < chunk.metadata().getNum_values(); ) {
+            PageHeader header = Util.readPageHeader(in);
+            long bytes = bytesOf(header, in);
+            if (bytes > mostBytes) {
+                throw LedgerlineException.tooLarge(
+                        file.name() + " has a page of " + Sizes.describe(bytes) + ". Give the workers more --memory.");
+            }
+            byte[] body = bodyOf(header, in);
+            if (header.isSetCrc() && !PageChecksums.matches(header, body)) {
+                throw new IOException("a page does not match its checksum");
+            }
+            Page page = expand(header, body, chunk);
+            values += page.isDictionary() ? 0 : page.count();
+            reader.accept(page);
+        }
+    }
+
+    private static long bytesOf(PageHeader header, InputStream in) throws IOException {
+        if (header.compressed_page_size > in.available() || header.uncompressed_page_size < 0) {
+            throw new EOFException("A page is longer than its column.");
+        }
+        return (long) header.compressed_page_size + header.uncompressed_page_size;
+    }
+
+    private static byte[] bodyOf(PageHeader header, InputStream in) throws IOException {
+        byte[] body = new byte[header.compressed_page_size];
+        in.readNBytes(body, 0, body.length);
+        return body;
     }
 
     /** Whether the chunk has several pages of indices into a dictionary. It reads only headers, which are not compressed. */

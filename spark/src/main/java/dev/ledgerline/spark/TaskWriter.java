@@ -2,9 +2,11 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.Keys;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.parquet.ColumnLookup;
+import dev.ledgerline.parquet.FileKeys;
 import dev.ledgerline.parquet.FooterStatistics;
 import dev.ledgerline.parquet.PartitionPaths;
 import dev.ledgerline.parquet.WrittenFile;
@@ -43,6 +45,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
 
     private final TaskWriters settings;
     private final TableStore store;
+    private final TableDefinition table;
     private final ColumnLookup columns;
     private final FooterStatistics footers;
     private final StructType partitionSchema;
@@ -54,6 +57,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
             Utils.getLocalDir(SparkEnv.get().conf()) + "/ledgerline-" + UUID.randomUUID() + "-";
     private final List<DataFile> written = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
+    private final List<Path> spills = new ArrayList<>();
 
     /** How many of the written files are in the store. The others wait on local disk. */
     private int stored;
@@ -67,7 +71,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     TaskWriter(TaskWriters settings) {
         StructType schema = settings.layout().schema();
         this.settings = settings;
-        TableDefinition table = settings.parsedDefinition();
+        this.table = settings.parsedDefinition();
         this.columns = new ColumnLookup(table);
         this.footers = FooterStatistics.ofSparksFiles(table);
         this.store = new TableStore(settings.table());
@@ -119,7 +123,15 @@ final class TaskWriter implements DataWriter<InternalRow> {
         long size = Files.size(local);
         String path = PartitionPaths.newPath(partitionValues, UUID.randomUUID());
         String stats = footers.read(local, path).statistics().toJson();
-        written.add(new DataFile(path, size, System.currentTimeMillis(), partitionValues, stats, true, null));
+        written.add(new DataFile(
+                path,
+                size,
+                System.currentTimeMillis(),
+                partitionValues,
+                stats,
+                true,
+                null,
+                Keys.spilling(FileKeys.of(local, table), this::newSpill)));
         waitingBytes += size;
         if (waitingBytes >= MOST_WAITING_BYTES || written.size() - stored == WriteNotes.PATHS_PER_NOTE) {
             storeWaiting();
@@ -137,6 +149,12 @@ final class TaskWriter implements DataWriter<InternalRow> {
 
     private List<String> pathsFrom(int first) {
         return written.stream().skip(first).map(DataFile::path).toList();
+    }
+
+    private Path newSpill() {
+        Path spill = Path.of(localPrefix + "keys-" + spills.size());
+        spills.add(spill);
+        return spill;
     }
 
     private Path local(int number) {
@@ -159,8 +177,8 @@ final class TaskWriter implements DataWriter<InternalRow> {
             return new Handle(Change.EMPTY).toMessage();
         }
         storeWaiting();
-        Handle runs = store.record(change -> written.forEach(add ->
-                change.add(add.path(), add.size(), add.modificationTime(), add.partitionValues(), add.stats(), true)));
+        Handle runs = store.record(change -> written.forEach(add -> change.add(
+                add.path(), add.size(), add.modificationTime(), add.partitionValues(), add.stats(), add.keys(), true)));
         return new Handle(runs.change(), notes).toMessage();
     }
 
@@ -177,6 +195,9 @@ final class TaskWriter implements DataWriter<InternalRow> {
         } finally {
             for (int number = stored; number <= written.size(); number++) {
                 Files.deleteIfExists(local(number));
+            }
+            for (Path spill : spills) {
+                Files.deleteIfExists(spill);
             }
         }
     }

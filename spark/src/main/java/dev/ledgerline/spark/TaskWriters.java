@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.KeyHash;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.io.IOException;
@@ -57,13 +58,14 @@ record TaskWriters(
         OutputWriterFactory parquet = ParquetUtils.prepareWrite(settings, job, layout.writtenSchema(), parquetOptions);
         StoreFileSystem.register(job.getConfiguration());
         long rowsPerFile = options.getLong("maxRecordsPerFile", settings.maxRecordsPerFile());
+        long mostRows = table.definition().keyColumns().isEmpty() ? Long.MAX_VALUE : KeyHash.MAX_FILE_KEYS;
         return new TaskWriters(
                 table.ref(),
                 new String(Json.toBytes(table.definition()), UTF_8),
                 layout,
                 parquet,
                 new SerializableConfiguration(job.getConfiguration()),
-                rowsPerFile > 0 ? rowsPerFile : Long.MAX_VALUE);
+                rowsPerFile > 0 ? Math.min(rowsPerFile, mostRows) : mostRows);
     }
 
     private static Job newJob(Configuration hadoop) {

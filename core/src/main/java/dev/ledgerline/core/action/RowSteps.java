@@ -21,12 +21,8 @@ public final class RowSteps {
     /** Passes on the live rows of one part, in a batch that is then reused. */
     public static void forEach(MaskedRun masked, int part, Consumer<RowBatch> step) {
         Run run = masked.run();
-        int streams = Math.max(FEWEST_VALUES_PER_ROW, run.streams().size());
-        long texts = run.streams().stream()
-                .filter(stream -> stream.kind() == Kind.BYTES)
-                .count();
-        long mostTextBytes = Math.max(1, texts * RowSizes.LONGEST_BOUND_BYTES);
-        long rows = Math.max(1, Math.min(VALUES_AT_ONCE / streams, TEXT_BYTES_AT_ONCE / mostTextBytes));
+
+        long rows = Math.max(1, Math.min(VALUES_AT_ONCE / valuesPerRow(run), TEXT_BYTES_AT_ONCE / mostTextBytes(run)));
         long end = (long) run.partFirstRow(part) + run.partRows(part);
         BlockReader reader = new BlockReader();
         RowBatch batch = new RowBatch();
@@ -37,5 +33,21 @@ public final class RowSteps {
             reader.readRows(run, live.toArray(), 0, live.getCardinality(), batch);
             step.accept(batch);
         }
+    }
+
+    /** About the most that one of the run's rows takes in a batch. */
+    public static long mostRowBytes(Run run) {
+        return (long) Long.BYTES * valuesPerRow(run) + mostTextBytes(run);
+    }
+
+    private static int valuesPerRow(Run run) {
+        return Math.max(FEWEST_VALUES_PER_ROW, run.streams().size());
+    }
+
+    private static long mostTextBytes(Run run) {
+        long texts = run.streams().stream()
+                .filter(stream -> stream.kind() == Kind.BYTES)
+                .count();
+        return Math.max(1, texts * RowSizes.LONGEST_BOUND_BYTES);
     }
 }

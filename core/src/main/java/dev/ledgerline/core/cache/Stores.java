@@ -46,7 +46,8 @@ public final class Stores {
         return cached(scheduled(store, resources), resources);
     }
 
-    private static Store scheduled(Store store, Resources resources) {
+    /** Puts only the I/O scheduler in front of a remote store. */
+    public static Store scheduled(Store store, Resources resources) {
         return store.isRemote() ? new ScheduledStore(store, resources.io()) : store;
     }
 

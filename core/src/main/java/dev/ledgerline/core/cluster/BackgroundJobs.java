@@ -3,6 +3,7 @@ package dev.ledgerline.core.cluster;
 import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.cleanup.Cleaner;
 import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.fill.KeyFiller;
 import dev.ledgerline.core.job.JobBoard;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
@@ -14,6 +15,7 @@ public record BackgroundJobs(
         Checkpointer checkpointer,
         Compactor compactor,
         Cleaner cleaner,
+        KeyFiller keyFiller,
         SharedJob<Long> fullCheckpoint) {
     public static BackgroundJobs of(TableLog table, Planner planner, LongSupplier maxTailBytes) {
         JobBoard board = new JobBoard(table.storage());
@@ -24,6 +26,7 @@ public record BackgroundJobs(
                 checkpointer,
                 compactor,
                 new Cleaner(table),
+                new KeyFiller(table, board),
                 new SharedJob<>(table.storage().platform(), () -> compactor.rewriteAll(checkpointer)));
     }
 }

@@ -10,6 +10,7 @@ import dev.ledgerline.core.commit.Claims;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Committer;
 import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.fill.KeyFiller;
 import dev.ledgerline.core.job.Grant;
 import dev.ledgerline.core.job.JobBoard;
 import dev.ledgerline.core.log.Entry;
@@ -121,6 +122,10 @@ public final class Leader {
 
     public Compactor compactor() {
         return jobs.compactor();
+    }
+
+    public KeyFiller keyFiller() {
+        return jobs.keyFiller();
     }
 
     public Cleaner cleaner() {

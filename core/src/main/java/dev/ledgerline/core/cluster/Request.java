@@ -2,6 +2,7 @@ package dev.ledgerline.core.cluster;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.commit.CommitRequest;
@@ -28,9 +29,10 @@ public sealed interface Request {
             @Nullable RunId job,
             @Nullable RunRef run,
             boolean skipped,
-            @Nullable Grant grant) {
+            @Nullable Grant grant,
+            @Nullable KeyProgress progress) {
         public Answer(long number, @Nullable RunId job, @Nullable RunRef run, boolean skipped) {
-            this(number, job, run, skipped, null);
+            this(number, job, run, skipped, null, null);
         }
 
         static Answer of(long number) {
@@ -162,7 +164,7 @@ public sealed interface Request {
     record TakeLease() implements Request {
         @Override
         public Answer answer(Leader leader) {
-            return new Answer(0, null, null, false, leader.lease().orElse(null));
+            return new Answer(0, null, null, false, leader.lease().orElse(null), null);
         }
     }
 
@@ -181,6 +183,13 @@ public sealed interface Request {
         @Override
         public Answer answer(Leader leader) {
             return Answer.of(leader.renew(id, task) ? task : NOTHING);
+        }
+    }
+
+    record TellKeyProgress() implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return new Answer(0, null, null, false, null, leader.keyFiller().progress());
         }
     }
 

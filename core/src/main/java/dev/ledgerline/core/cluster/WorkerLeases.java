@@ -3,11 +3,13 @@ package dev.ledgerline.core.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.fill.KeylessRows;
 import dev.ledgerline.core.job.Grant;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.MergeObjects;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -19,11 +21,13 @@ public final class WorkerLeases {
     private final Router router;
     private final Recovery recovery;
     private final LeaseGate gate;
+    private final KeylessRows keyless;
 
     public WorkerLeases(TableLog table, Router router, Recovery recovery) {
         this.table = table;
         this.router = router;
         this.recovery = recovery;
+        this.keyless = new KeylessRows(table.storage());
         this.gate = new LeaseGate(table.storage().platform()::nanoTime);
     }
 
@@ -34,7 +38,7 @@ public final class WorkerLeases {
      */
     public Optional<Lease> take(Duration pause) {
         TableState state = table.head().peek();
-        if (!mayHaveTasks(state)) {
+        if (!mayHaveTasks(state) && !lacksKeys(state)) {
             return Optional.empty();
         }
         Supplier<Optional<Lease>> ask = () -> recovery.around(this::ask);
@@ -48,6 +52,16 @@ public final class WorkerLeases {
                         && !state.sequencerAddress().isEmpty()
                         && (state.files().liveFiles() > Compactor.LARGE_ROWS
                                 || !state.definition().keyColumns().isEmpty()));
+    }
+
+    /** Such a table gets a sequencer if it has none, as after an import. */
+    private boolean lacksKeys(TableState state) {
+        try {
+            return !keyless.in(state).isEmpty();
+        } catch (CorruptException damaged) {
+            // Its plans report that, and the worker goes on to other tables.
+            return false;
+        }
     }
 
     private Optional<Lease> ask() {

@@ -32,7 +32,7 @@ public enum Envelope {
     TASK_RESULT('T'),
     /** A compaction's job in formats 1 and 2. */
     KEY_SET('Y'),
-    KEY_ROWS('J'),
+    KEY_ROWS('Z'),
     COMPACTION('C'),
     /** The input or the result of a background job. */
     JOB('J'),

@@ -104,6 +104,11 @@ public final class JobBoard {
             return kind.result(storage.store(), id);
         }
 
+        /** Whether a worker holds its lease. */
+        public boolean isTaken() {
+            return lease.isHeld(0, steadyMillis());
+        }
+
         /** False once no worker has taken the job in time, or its lease has lapsed. */
         public boolean isWithWorkers() {
             long nowMillis = steadyMillis();

@@ -90,11 +90,26 @@ public final class ChangeBuilder implements AutoCloseable {
             Map<String, ? extends @Nullable String> partitionValues,
             @Nullable String stats,
             boolean dataChange) {
+        add(path, size, modificationTime, partitionValues, stats, Map.of(), dataChange);
+    }
+
+    /** @param keys by column, whatever is written as the JSON of its keys */
+    public void add(
+            String path,
+            long size,
+            long modificationTime,
+            Map<String, ? extends @Nullable String> partitionValues,
+            @Nullable String stats,
+            Map<String, ?> keys,
+            boolean dataChange) {
         feedAction("add", path, dataChange, json -> {
             json.writeNumberField("size", size);
             json.writeNumberField("modificationTime", modificationTime);
             json.writeObjectField("partitionValues", partitionValues);
             json.writeStringField("stats", stats);
+            if (!keys.isEmpty()) {
+                json.writeObjectField("keys", keys);
+            }
         });
     }
 

@@ -247,6 +247,11 @@ public final class Ledger implements AutoCloseable {
         return compactDue(Compactor.Size.LARGE) || small;
     }
 
+    /** Takes in the keys that workers have read, and offers them more files. Returns whether it did either. */
+    boolean fillKeysDue() {
+        return forEachTable(TableMaintenance::fillKeys);
+    }
+
     /** Fetches a few runs ahead of need for each table. Returns whether there was any. */
     public boolean warmDue() {
         boolean worked = false;

@@ -62,6 +62,7 @@ public final class Maintenance implements AutoCloseable {
                         1,
                         Duration.ofMillis(100),
                         maintenance -> maintenance.warm(RunKeeper.Kind.RESULTS)),
+                whileDue("fill-keys", 1, Duration.ofMillis(100), TableMaintenance::fillKeys),
                 kind("follow", 8, FOLLOW_EVERY, this::follow),
                 every("watch", 8, Duration.ofMillis(250), TableMaintenance::watch),
                 every("audit", 2, Duration.ofMillis(500), maintenance -> maintenance.audit(ledger.openCount())),

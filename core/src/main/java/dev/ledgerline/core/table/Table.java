@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
 import dev.ledgerline.api.TableChange;
@@ -17,6 +18,7 @@ import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.Handles;
+import dev.ledgerline.core.fill.KeylessRows;
 import dev.ledgerline.core.keyset.KeySetBuilder;
 import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -120,6 +122,16 @@ public final class Table {
                         head.sequencerAddress(),
                         state.files().runs().size(),
                         state.epochNumbers()));
+    }
+
+    /** Counts the files here, and has the rest from the sequencer if that answers. */
+    public KeyProgress keyProgress() {
+        return withHead((on, head) -> {
+            Router router = on.shared.router();
+            Request question = new Request.TellKeyProgress();
+            Request.Answer answer = on.table.head().leads(head) ? router.ask(question) : router.tryAsk(head, question);
+            return new KeylessRows(on.table.storage()).progress(head, answer == null ? null : answer.progress());
+        });
     }
 
     public View read(At at) {

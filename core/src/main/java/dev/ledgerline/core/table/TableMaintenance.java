@@ -91,6 +91,11 @@ final class TableMaintenance {
         return round("warming " + lane, () -> keeper.runDue(lane));
     }
 
+    /** Returns whether there was work. */
+    boolean fillKeys() {
+        return ifLeading("filling of keys", leader -> leader.keyFiller().runDue());
+    }
+
     /** Keeps up with the log, so that the next request finds little to catch up on. */
     void follow() {
         round("following", () -> {

@@ -16,6 +16,7 @@ import dev.ledgerline.parquet.ParquetFile;
 import dev.ledgerline.parquet.StoredColumn;
 import dev.ledgerline.parquet.StoredSchema;
 import dev.ledgerline.rows.data.FileScan;
+import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.RowStatistics;
 import dev.ledgerline.rows.data.StoredPartitions;
@@ -121,7 +122,8 @@ final class Registration {
                     int file = positions.get(i);
                     FileStatistics statistics =
                             Objects.requireNonNullElseGet(measured.get(file), footers.get(file)::statistics);
-                    return describe(batch.get(file).entry(), statistics, stored.get(i));
+                    return describe(batch.get(file).entry(), statistics, stored.get(i))
+                            .withKeys(FileWriter.keysOf(batch.get(file).path(), table, engine));
                 })
                 .toList();
     }

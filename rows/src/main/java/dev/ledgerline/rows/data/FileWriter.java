@@ -1,15 +1,20 @@
 package dev.ledgerline.rows.data;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KeyHash;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.Keys;
+import dev.ledgerline.command.Folders;
 import dev.ledgerline.parquet.ColumnLookup;
+import dev.ledgerline.parquet.FileKeys;
 import dev.ledgerline.parquet.FooterStatistics;
 import dev.ledgerline.parquet.FooterStatistics.Described;
+import dev.ledgerline.parquet.ParquetFile;
 import dev.ledgerline.parquet.PartitionPaths;
 import dev.ledgerline.parquet.WrittenFile;
 import dev.ledgerline.rows.duck.Engine;
@@ -35,6 +40,9 @@ public final class FileWriter {
     /** A file is closed with the first row group that takes it past this size, unless the caller names another. */
     public static final long DEFAULT_FILE_BYTES = 256L << 20;
 
+    /** Keeps a file within the limit on keys. A group has about 122,880 rows. */
+    private static final int KEYED_ROW_GROUPS = KeyHash.MAX_FILE_KEYS / 200_000;
+
     private static final String PARTITION_KEY = "ledgerline$partition";
 
     private final Engine engine;
@@ -47,7 +55,7 @@ public final class FileWriter {
         this.fileBytes = fileBytes;
     }
 
-    /** Writes the rows of a query that yields the table's columns, and returns the files with their statistics. */
+    /** Writes the rows of a query that yields the table's columns, and returns the files with their statistics and keys. */
     public List<LocalFile> write(String select) {
         return write(select, new ExtraFields(table));
     }
@@ -97,6 +105,8 @@ public final class FileWriter {
                         engine, footers.stream().map(Described::file).toList(), FileScan.REMEDY)
                 .get(0);
         List<Map<String, @Nullable String>> partitions = StoredPartitions.read(engine, table.partitionColumns(), alike);
+        List<Map<String, Keys>> keys =
+                paths.parallelStream().map(path -> keysOf(path, table, engine)).toList();
         long now = System.currentTimeMillis();
         List<LocalFile> files = new ArrayList<>();
         for (int i = 0; i < paths.size(); i++) {
@@ -107,10 +117,16 @@ public final class FileWriter {
                             path.toFile().length())
                     .withModificationTime(now)
                     .withPartitionValues(partition)
-                    .withStats(footers.get(i).statistics().toJson());
+                    .withStats(footers.get(i).statistics().toJson())
+                    .withKeys(keys.get(i));
             files.add(new LocalFile(entry, path));
         }
         return files;
+    }
+
+    /** The keys of a file on this machine. They can be sent while the engine is open. */
+    public static Map<String, Keys> keysOf(Path path, TableDefinition table, Engine engine) {
+        return Keys.spilling(FileKeys.of(path, table), engine.scratch()::newPath);
     }
 
     /** The column's value, refused if the table cannot keep it: a forbidden null, or an empty partition value. */
@@ -128,8 +144,8 @@ public final class FileWriter {
     }
 
     private List<Path> copy(String select, ExtraFields extras) {
-        StringJoiner options = new StringJoiner(", ")
-                .add("FORMAT parquet, COMPRESSION snappy, RETURN_FILES, FILE_SIZE_BYTES " + fileBytes);
+        StringJoiner options = new StringJoiner(", ").add("FILE_SIZE_BYTES " + fileBytes);
+
         String columns = extras.write(table.schema().stream().map(this::stored).toList());
         if (table.partitionBy().isEmpty()) {
             options.add("WRITE_EMPTY_FILE false");
@@ -138,8 +154,31 @@ public final class FileWriter {
             options.add("PARTITION_BY (" + PARTITION_KEY + ")");
         }
 
-        String copy = "COPY (SELECT %s FROM (%s)) TO %s (%s)"
-                .formatted(columns, select, Sql.text(engine.scratch().newPath().toString()), options);
+        return withinKeyLimit(copy("SELECT %s FROM (%s)".formatted(columns, select), options.toString()));
+    }
+
+    /** DuckDB cuts files either by size or by rows, so the rare one that has too many rows is cut afterwards. */
+    private List<Path> withinKeyLimit(List<Path> paths) {
+        if (table.keyColumns().isEmpty()) {
+            return paths;
+        }
+        List<Path> cut = new ArrayList<>();
+        for (ParquetFile file :
+                ParquetFile.open(paths, paths.stream().map(Path::toString).toList())) {
+            if (file.rows() <= KeyHash.MAX_FILE_KEYS) {
+                cut.add(file.path());
+            } else {
+                String rows = "FROM read_parquet(%s, hive_partitioning = false)".formatted(Sql.text(file.name()));
+                cut.addAll(copy(rows, "ROW_GROUPS_PER_FILE " + KEYED_ROW_GROUPS));
+                Folders.delete(file.path());
+            }
+        }
+        return cut;
+    }
+
+    private List<Path> copy(String select, String options) {
+        String copy = "COPY (%s) TO %s (FORMAT parquet, COMPRESSION snappy, RETURN_FILES, %s)"
+                .formatted(select, Sql.text(engine.scratch().newPath().toString()), options);
         List<Path> paths = new ArrayList<>();
         engine.forEachRow(copy, row -> {
             for (Object path : (Object[]) row.getArray(2).getArray()) {

@@ -97,12 +97,22 @@ public final class Optimize {
         if (files.isEmpty()) {
             return candidates;
         }
-        NewFiles packed = rewrite(files);
+        Attempt attempt;
+        try (Engine engine = Engine.open()) {
+            attempt = replace(candidates, files, rewrite(engine, files));
+        }
+        return attempt.isCommitted ? attempt.files : packInParts(attempt.files);
+    }
+
+    /** @param files those that hold the rows now, but for those that other work has taken */
+    private record Attempt(boolean isCommitted, List<DataFile> files) {}
+
+    private Attempt replace(List<DataFile> candidates, List<DataFile> files, NewFiles packed) {
         // A merge that opened during the rewrite would have to start again.
         List<DataFile> rest = free(candidates);
         if (!new HashSet<>(rest).containsAll(files)) {
             packed.discard();
-            return packInParts(rest);
+            return new Attempt(false, rest);
         }
         try {
             commit(files, packed);
@@ -112,11 +122,13 @@ public final class Optimize {
             if (left.size() == rest.size()) {
                 throw e;
             }
-            return packInParts(left);
+            return new Attempt(false, left);
         }
         Set<DataFile> replaced = new HashSet<>(files);
-        return Stream.concat(rest.stream().filter(file -> !replaced.contains(file)), packed.entries().stream())
-                .toList();
+        return new Attempt(
+                true,
+                Stream.concat(rest.stream().filter(file -> !replaced.contains(file)), packed.entries().stream())
+                        .toList());
     }
 
     /** A plain repeat would be as slow, and lose again. The parts are quicker, and so is joining their few files. */
@@ -151,17 +163,15 @@ public final class Optimize {
                 .toList();
     }
 
-    private NewFiles rewrite(List<DataFile> files) {
-        try (Engine engine = Engine.open()) {
-            List<LocalFile> written = new FileWriter(engine, read.definition(), 2 * targetBytes)
-                    .rewrite(folder.fetch(files, engine.scratch()), 0, rows -> rows);
-            return new NewFiles(folder, read.id(), written);
-        }
+    private NewFiles rewrite(Engine engine, List<DataFile> files) {
+        List<LocalFile> written = new FileWriter(engine, read.definition(), 2 * targetBytes)
+                .rewrite(folder.fetch(files, engine.scratch()), 0, rows -> rows);
+        return new NewFiles(folder, read.id(), written);
     }
 
     private void commit(List<DataFile> files, NewFiles packed) {
         version = table.commit(
-                packed.guard(Actions.buffered(actions -> {
+                packed.guard(Actions.streamed(actions -> {
                     packed.entries().forEach(file -> actions.add(file.withDataChange(false)));
                     files.forEach(file -> actions.remove(file.path(), false));
                 })),

@@ -19,6 +19,7 @@ record TableRoutes(Tables tables, Admission lanes) {
         return List.of(
                 Route.of("listTables", "GET /v1/tables?name", Role.READ, this::list),
                 Route.of("describeTable", "GET /v1/tables/{table}?version&timestamp", Role.READ, this::describe),
+                Route.of("keyProgress", "GET /v1/tables/{table}/keys", Role.READ, this::keyProgress),
                 Route.of("createTable", "PUT /v1/tables/{table}", Role.ADMIN, this::create),
                 Route.of("alterTable", "PATCH /v1/tables/{table}", Role.ADMIN, this::alter),
                 Route.of("dropTable", "DELETE /v1/tables/{table}?version", Role.ADMIN, this::drop));
@@ -38,6 +39,12 @@ record TableRoutes(Tables tables, Admission lanes) {
         exchange.runIn(
                 lanes.reads(),
                 () -> exchange.sendJson(200, tables.open(exchange).describe(at)));
+    }
+
+    private void keyProgress(Exchange exchange) {
+        exchange.runIn(
+                lanes.heavy(),
+                () -> exchange.sendJson(200, tables.open(exchange).keyProgress()));
     }
 
     private void create(Exchange exchange) {

@@ -1,0 +1,45 @@
+# How files get their keys
+
+## The problem
+
+A key index helps only if nearly every file has keys, and it cannot be derived from the log. Imported files, files of plain HTTP
+writers and files older than the declaration have none, so someone must read them. Three rules make that hard: background work takes
+no version, the plan at a version never changes, and a path that is added again may name other rows.
+
+## Keeping a version's plan still
+
+Only the last of these was built. The others were rejected on paper.
+
+| option | why not, or why |
+| --- | --- |
+| Each row stores the version from which its keys count | That version is known only when the log takes the run, after the run is written. A job's number in its place needs a list of hidden jobs in the state, and a test in every path of the planner |
+| Rewrite the run with more keys, and swap it in at the next commit | A batch of 16,000 files would rewrite an index of 400M keys. A rewrite is also a shortcut that replays may pass over, so coordinators could disagree |
+| Results wait in the state, and the next commit applies them | On an idle table of 60M files, 3,700 runs would wait uncompacted and arrive with one commit |
+| A mark on the run hides its keys until the next commit | Compaction could not mix marked runs with others, and a second key column would hide the first |
+| **Apply at once, and keep the earlier snapshot for plans** | A fill adds the same entries again as a new run. Commits, compaction and checkpoints see an ordinary run, and the planner knows nothing of it. The next commit drops the earlier snapshot |
+
+It costs one more copy of each filled entry until compaction drops the dead row, and an idle table keeps both layouts stored.
+
+The first draft let a replay pass over a fill whose run is damaged, as it does with compactions. That loses files: a later compaction
+of the old run leaves out the rows that the fill replaced, and still fits the state that passed the fill over. It would also change
+plans. So a fill's run counts like a commit's.
+
+Restore assumed that rows die only with a version. It now looks its paths up again if rows have died since.
+
+## Paths that were added again
+
+Comparing entries cannot tell, since a new file may have the same size and time. Positions cannot either, once the run is compacted, and the
+newest runs are compacted every few seconds. So the sequencer reads the commits since the job's version, outside its turn. In its turn it only
+checks which of the rows that it found have died since. Those entries enter the log as dead rows.
+
+## One reader
+
+Writers, workers and `verify --data` all hash the stored pages with one class, `FileKeys`. Hashing rows on their way into a file would
+have needed code for DuckDB's rows and for Spark's, and a reader as well. DuckDB can read only whole local copies, and Parquet's own
+decoders allocate whatever a damaged page asks for. Python hashes its Arrow columns. Its tests have pyarrow write every encoding, and ask
+the coordinator for each value.
+
+## Unreadable files
+
+The sequencer remembers them in memory, as bitmaps by run. Storing that would spare one try after each takeover or compaction, but a file
+that is put back must be tried again anyway.
