@@ -2,6 +2,7 @@ package dev.ledgerline.bench.command;
 
 import dev.ledgerline.bench.Lines;
 import dev.ledgerline.bench.history.LoadSettings;
+import dev.ledgerline.bench.model.Ids;
 import dev.ledgerline.bench.parts.Job;
 import dev.ledgerline.bench.rig.ClusterSettings;
 import dev.ledgerline.bench.rig.Workspace;
@@ -34,7 +35,8 @@ public final class DemoCommand extends ReportingCommand {
                 "Writing a synthetic shipment table, then running %d writers, analysts, auditors and a merge on it for %d s.%n",
                 LOAD.writers(),
                 LOAD.total().toSeconds());
-        try (Workspace workspace = Workspace.synthesized(cluster.scratch(), new ShapeOptions().spec(FILES))) {
+        try (Workspace workspace = Workspace.synthesized(
+                cluster.scratch(), new ShapeOptions().spec(FILES).withIds(Ids.ASCENDING))) {
             boolean right = Job.run(workspace, settings, LOAD, null, out()).right();
             Lines.print(out(), "%nAt full size, with 30 GB of free disk: ledgerline bench job --files 60M");
             return exitCode(right && rowsRight);

@@ -4,6 +4,7 @@ import dev.ledgerline.bench.history.LoadSettings;
 import dev.ledgerline.bench.load.Baseline;
 import dev.ledgerline.bench.load.Session;
 import dev.ledgerline.client.LedgerlineClient;
+import dev.ledgerline.command.Launcher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -45,6 +46,13 @@ public final class Cluster implements AutoCloseable {
             Baseline.reset(client.table(workspace.table()));
         }
         return new Session(urls(), workspace.table(), load.on(workspace.profile()));
+    }
+
+    /** It ends with the workspace. */
+    public Process startWorker() {
+        return workspace.start(Launcher.command(List.of("worker", "--coordinator", urls()))
+                .redirectErrorStream(true)
+                .redirectOutput(workspace.newFolder("worker").resolve("log").toFile()));
     }
 
     public String urls() {

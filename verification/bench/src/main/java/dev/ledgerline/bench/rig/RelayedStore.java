@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,16 @@ public final class RelayedStore {
     private final Path data;
     private final InetSocketAddress address = Loopback.freeAddress();
 
-    /** @param spec null for whichever table is kept */
-    RelayedStore(Workspace workspace, Settings settings, @Nullable TableSpec spec, ClusterSettings cluster) {
+    /**
+     * @param spec null for whichever table is kept
+     * @param contents if given, writes to the store in place of a synthetic table, before the relay is there
+     */
+    RelayedStore(
+            Workspace workspace,
+            Settings settings,
+            @Nullable TableSpec spec,
+            ClusterSettings cluster,
+            @Nullable Consumer<Workspace> contents) {
         Path program = Minio.find(settings.minio());
         this.profile = settings.profile();
         this.data = workspace.newFolder("objects");
@@ -54,13 +63,17 @@ public final class RelayedStore {
         Path keep = settings.keep();
         if (keep != null && isKept(keep, spec)) {
             Directories.link(keep.resolve(BUCKET), bucket);
-        } else if (spec == null) {
+        } else if (spec == null && contents == null) {
             throw LedgerlineException.badRequest(keep + " holds no table yet. Describe one with --files.");
         } else {
             Directories.create(bucket);
             Minio direct = new Minio(workspace, program, data, CpuSet.ALLOWED);
             Minio.connectThisProcess(direct.address());
-            workspace.synthesize(spec, cluster.launcher(), command -> Minio.connect(command, direct.address()));
+            if (spec != null) {
+                workspace.synthesize(spec, cluster.launcher(), command -> Minio.connect(command, direct.address()));
+            } else if (contents != null) {
+                contents.accept(workspace);
+            }
             direct.stop();
             if (keep != null) {
                 Directories.link(bucket, keep.resolve(BUCKET));

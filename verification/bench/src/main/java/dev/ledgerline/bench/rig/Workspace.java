@@ -72,7 +72,16 @@ public final class Workspace implements AutoCloseable {
     public static Workspace relayed(
             Path parent, RelayedStore.Settings settings, @Nullable TableSpec spec, ClusterSettings cluster) {
         return new Workspace(parent, RelayedStore.LOCATION, TABLE)
-                .prepared(workspace -> workspace.relayedStore = new RelayedStore(workspace, settings, spec, cluster));
+                .prepared(workspace ->
+                        workspace.relayedStore = new RelayedStore(workspace, settings, spec, cluster, null));
+    }
+
+    /** With whatever {@code contents} writes, behind a relay. */
+    public static Workspace relayed(
+            Path parent, RelayedStore.Settings settings, ClusterSettings cluster, Consumer<Workspace> contents) {
+        return new Workspace(parent, RelayedStore.LOCATION, TABLE)
+                .prepared(workspace ->
+                        workspace.relayedStore = new RelayedStore(workspace, settings, null, cluster, contents));
     }
 
     private Workspace prepared(Consumer<Workspace> preparation) {

@@ -2,14 +2,11 @@ package dev.ledgerline.bench.rows;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.TableChange;
-import dev.ledgerline.api.schema.Field;
-import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.bench.Lines;
 import dev.ledgerline.bench.rig.Cluster;
 import dev.ledgerline.bench.rig.ClusterSettings;
 import dev.ledgerline.bench.rig.Workspace;
 import dev.ledgerline.client.LedgerlineClient;
-import dev.ledgerline.command.Launcher;
 import dev.ledgerline.rows.Rows;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.duck.Engine;
@@ -17,14 +14,12 @@ import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.query.Query;
 import dev.ledgerline.rows.rewrite.Optimize;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
-import dev.ledgerline.rows.source.Source;
 import dev.ledgerline.rows.source.TextOptions;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,10 +58,7 @@ public final class DailyWork {
                 LedgerlineClient client = LedgerlineClient.connect(cluster.urls());
                 Engine model = Engine.open()) {
             for (int worker = 0; worker < workers; worker++) {
-                workspace.start(Launcher.command(List.of("worker", "--coordinator", cluster.urls()))
-                        .redirectErrorStream(true)
-                        .redirectOutput(
-                                workspace.newFolder("worker").resolve("log").toFile()));
+                cluster.startWorker();
             }
             DailyWork work = new DailyWork(new Shipments(files), workspace.tableFolder(), client, model, out);
             Lines.print(out, "%,d Parquet files of %d rows, and %d workers.", files, Shipments.ROWS_PER_FILE, workers);
@@ -81,9 +73,7 @@ public final class DailyWork {
 
     private void register() {
         model.execute("CREATE TABLE " + TABLE + " AS " + shipments.all());
-        Path sample = Shipments.save(model, shipments.select("range(1) numbers(n)", ""), "parquet");
-        List<Field> schema = Source.schemaOf(model, List.of(sample), TextOptions.DEFAULTS, Map.of());
-        client.create(TABLE, TableDefinition.of(schema, List.of("event_date")));
+        client.create(TABLE, shipments.definition(model));
         shipments.write(folder);
         List<String> files = model.list("FROM glob(" + pattern() + ")", row -> row.getString(1));
         Lines.print(out, "%n%-44s %10s %10s %7s", "step", "Ledgerline", "DuckDB", "ratio");
@@ -95,7 +85,7 @@ public final class DailyWork {
     }
 
     private void query() {
-        query("query one shipment", "SELECT status, price FROM %s WHERE shipment_id = " + shipments.rows() / 3);
+        query("query one shipment", "SELECT status, price FROM %s WHERE shipment_id = " + shipments.shipment(0, 1));
         query(
                 "query ten minutes",
                 "SELECT count(*), sum(price) FROM %s WHERE event_time BETWEEN '2026-12-09 08:00' AND '2026-12-09 08:10'");
@@ -110,13 +100,13 @@ public final class DailyWork {
         Path source = Shipments.save(model, changes, "parquet");
         String given = "read_parquet(" + Sql.text(source.toString()) + ")";
         step(
-                "merge 1,000 scattered keys and 100 new ones",
-                () -> rows.merge(TABLE, source, List.of("shipment_id"), TextOptions.DEFAULTS, RewriteOptions.DEFAULTS),
+                "merge 1,000 scattered rows and 100 new ones",
+                () -> rows.merge(TABLE, source, Shipments.EVENT, TextOptions.DEFAULTS, RewriteOptions.DEFAULTS),
                 rewriting(
-                        "SEMI JOIN " + given + " USING (shipment_id)",
-                        "ANTI JOIN " + given + " USING (shipment_id) UNION ALL BY NAME FROM " + given));
+                        "SEMI JOIN " + given + " USING (shipment_id, event_time)",
+                        "ANTI JOIN " + given + " USING (shipment_id, event_time) UNION ALL BY NAME FROM " + given));
         model.execute(
-                "MERGE INTO %s USING %s USING (shipment_id) WHEN MATCHED THEN UPDATE BY NAME WHEN NOT MATCHED THEN INSERT BY NAME"
+                "MERGE INTO %s USING %s USING (shipment_id, event_time) WHEN MATCHED THEN UPDATE BY NAME WHEN NOT MATCHED THEN INSERT BY NAME"
                         .formatted(TABLE, given));
 
         String rare = "carrier = 'carrier-7' AND origin = 'depot-7' AND pieces < 6";

@@ -23,11 +23,11 @@ import java.util.List;
 /** The demo's few seconds with real rows: a CSV file becomes a table, is merged into, and is read at both versions. */
 public final class Tour {
     private static final Shipments SHIPMENTS = new Shipments(1_000);
-    private static final int DELIVERED = 3;
+    private static final long SHIPMENT = SHIPMENTS.shipment(0, 1);
     private static final String QUERY = """
-            SELECT shipment_id, carrier, weight_kg, earlier.status AS was, shipments.status AS now
-            FROM shipments JOIN (SELECT shipment_id, status FROM shipments AT (VERSION => 1)) earlier USING (shipment_id)
-            WHERE event_date = '2026-12-01' AND shipment_id < 5 ORDER BY shipment_id""";
+            SELECT shipment_id, event_time, origin, earlier.status AS was, shipments.status AS now
+            FROM shipments JOIN (FROM shipments AT (VERSION => 1)) earlier USING (shipment_id, event_time, origin)
+            WHERE shipment_id = %s ORDER BY event_time DESC LIMIT 5""".formatted(SHIPMENT);
 
     private Tour() {}
 
@@ -38,26 +38,27 @@ public final class Tour {
                 LedgerlineClient client = LedgerlineClient.connect(cluster.urls());
                 Engine engine = Engine.open()) {
             Rows rows = new Rows(client);
+            client.create(Workspace.TABLE, SHIPMENTS.definition(engine));
             AppendReport appended = rows.append(
-                    Workspace.TABLE,
-                    List.of(Shipments.save(engine, SHIPMENTS.all(), "csv")),
-                    AppendOptions.DEFAULTS.withPartitionBy(List.of("event_date")));
+                    Workspace.TABLE, List.of(Shipments.save(engine, SHIPMENTS.all(), "csv")), AppendOptions.DEFAULTS);
             Lines.print(
                     out,
-                    "Real rows: a CSV file of %,d shipments became %d Parquet files.",
+                    "Real rows: a CSV file of %,d tracking events became %d Parquet files.",
                     appended.rows(),
                     appended.files());
 
-            String updates = SHIPMENTS.select("range(" + DELIVERED + ") numbers(n)", "delivered");
+            String updates =
+                    "SELECT * REPLACE ('delivered' AS status) FROM (%s) WHERE shipment_id = %s ORDER BY event_time DESC LIMIT 1"
+                            .formatted(SHIPMENTS.all(), SHIPMENT);
             RewriteReport merged = rows.merge(
                     Workspace.TABLE,
                     Shipments.save(engine, updates, "csv"),
-                    List.of("shipment_id"),
+                    Shipments.EVENT,
                     TextOptions.DEFAULTS,
                     RewriteOptions.DEFAULTS);
             Lines.print(
                     out,
-                    "A merge marked %d as delivered, and rewrote %d of the files.",
+                    "A merge found %d shipment by its key, marked it as delivered, and rewrote %d of the files.",
                     merged.matchedRows(),
                     merged.rewrittenFiles());
 
@@ -70,7 +71,7 @@ public final class Tour {
                     .lines()
                     .filter(line -> line.endsWith("in transit  delivered"))
                     .count();
-            return appended.rows() == SHIPMENTS.rows() && merged.insertedRows() == 0 && changed == DELIVERED;
+            return appended.rows() == SHIPMENTS.rows() && merged.insertedRows() == 0 && changed == 1;
         }
     }
 }
