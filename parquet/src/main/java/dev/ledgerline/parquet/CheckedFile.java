@@ -53,7 +53,7 @@ public final class CheckedFile {
     }
 
     private void readFully(long position, byte[] into, int at, int length) {
-        Objects.checkFromIndexSize(position, length, file.size());
+        Objects.checkFromToIndex(position, position + length, file.size());
         for (int done = 0; done < length; ) {
             done += read(position + done, into, at + done, length - done);
         }

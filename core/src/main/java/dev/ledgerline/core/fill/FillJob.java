@@ -38,7 +38,7 @@ public final class FillJob {
     private static final int BATCH_ROWS = 4096;
     private static final int BATCH_KEY_BYTES = 8 << 20;
 
-    /** @param rows those of {@code runs} to fill, in the same order */
+    /** The rows to fill, in the order of their runs. */
     public record Input(
             @Tag("d") TableDefinition definition,
             @Tag("f") List<RunRef> runs,

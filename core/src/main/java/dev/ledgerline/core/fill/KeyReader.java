@@ -12,10 +12,10 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the keys of a table's data files, whose format the log does not know. Thread-safe. */
 public interface KeyReader {
-    /** @throws LedgerlineException if the file is missing or damaged */
+    /** Throws a {@link LedgerlineException} if the file is missing or damaged. */
     OpenFile open(FileRef file);
 
-    /** @param isExternal whether it lies under the table's read-only root */
+    /** An external file lies under the read-only root. */
     record FileRef(String path, long size, boolean isExternal) {
         static List<FileRef> of(Run run, RoaringBitmap rows) {
             List<FileRef> files = new ArrayList<>();

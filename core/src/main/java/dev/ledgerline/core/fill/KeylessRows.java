@@ -51,7 +51,7 @@ public final class KeylessRows {
         return keyless;
     }
 
-    /** @param told what the sequencer last knew, if it has answered */
+    /** Counts them, and adds what the sequencer has {@code told}, if anything. */
     public KeyProgress progress(TableState state, @Nullable KeyProgress told) {
         long files = Rows.count(in(state));
         boolean awaitsCommit = state.files().beforeFills() != null;

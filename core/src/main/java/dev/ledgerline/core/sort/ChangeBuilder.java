@@ -93,7 +93,7 @@ public final class ChangeBuilder implements AutoCloseable {
         add(path, size, modificationTime, partitionValues, stats, Map.of(), dataChange);
     }
 
-    /** @param keys by column, whatever is written as the JSON of its keys */
+    /** The same with keys: by column, whatever is written as their JSON. */
     public void add(
             String path,
             long size,

@@ -14,11 +14,11 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "demo",
         description = {
-            "Start a local cluster, merge and query real rows, run the main job on a table of a million files, check every answer, print the figures and stop.",
+            "Start a local cluster, merge and query real rows, run the main job on a table of half a million files, check every answer, print the figures and stop.",
             "It takes about a minute and 600 MB of temporary disk, and leaves nothing behind."
         })
 public final class DemoCommand extends ReportingCommand {
-    private static final long FILES = 1_000_000;
+    private static final long FILES = 500_000;
     /** The merge is a sixtieth of the full job's, so it has fewer tasks. */
     private static final LoadSettings LOAD =
             LoadSettings.mainJob(Duration.ofSeconds(15), Duration.ofSeconds(30)).withMergeTasks(20);

@@ -75,7 +75,7 @@ public final class RelayedStore {
                 contents.accept(workspace);
             }
             direct.stop();
-            if (keep != null) {
+            if (keep != null && spec != null) {
                 Directories.link(bucket, keep.resolve(BUCKET));
                 Lines.toFile(keep.resolve(KEPT_SPEC), out -> out.print(describe(spec)));
             }

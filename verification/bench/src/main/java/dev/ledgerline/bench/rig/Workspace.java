@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Workspace implements AutoCloseable {
     public static final String TABLE = "shipments";
 
-    private static final long SPILL_CAP_BYTES = 20L << 30;
+    private static final long SPILL_CAP_BYTES = 100L << 30;
 
     private final Path scratch;
     private final String store;
