@@ -8,6 +8,9 @@ import dev.ledgerline.bench.model.Fingerprint;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a plan in JSON Lines, cut into pieces at line ends. */
@@ -15,6 +18,9 @@ final class JsonPlanReader {
     private static final int PIECE_BYTES = 256 << 10;
     private static final String BEFORE_PATH = "{\"add\":{\"path\":\"";
     private static final String BEFORE_SIZE = "\",\"size\":";
+
+    /** Most plans end in their first piece or two, and a new buffer for each would cost more than reading it. */
+    private static final BlockingQueue<byte[]> SPARE = new ArrayBlockingQueue<>(128);
 
     private final Pieces pieces = new Pieces();
     private volatile @Nullable PlanEnd end;
@@ -26,12 +32,12 @@ final class JsonPlanReader {
     }
 
     private Answer readAll(InputStream in) throws IOException {
-        byte[] buffer = new byte[PIECE_BYTES];
+        byte[] buffer = newBuffer();
         int filled = in.readNBytes(buffer, 0, 1);
         long firstBytesNanos = System.nanoTime();
         while ((filled += in.readNBytes(buffer, filled, PIECE_BYTES - filled)) == PIECE_BYTES) {
             int cut = afterLastLine(buffer);
-            byte[] next = new byte[PIECE_BYTES];
+            byte[] next = newBuffer();
             filled -= cut;
             System.arraycopy(buffer, cut, next, 0, filled);
             add(buffer, cut);
@@ -45,6 +51,10 @@ final class JsonPlanReader {
             throw new IOException("The plan has " + files.files() + " files, and ends with " + stated + ".");
         }
         return new Answer(stated.version(), files, firstBytesNanos, lastBytesNanos);
+    }
+
+    private static byte[] newBuffer() {
+        return Objects.requireNonNullElseGet(SPARE.poll(), () -> new byte[PIECE_BYTES]);
     }
 
     private static int afterLastLine(byte[] buffer) throws IOException {
@@ -70,6 +80,7 @@ final class JsonPlanReader {
                     parse(lines, from, to, files);
                 }
             }
+            SPARE.offer(lines);
             return files.build();
         });
     }
