@@ -44,7 +44,7 @@ final class Dispatcher extends Handler.Abstract {
         MeteredConnection.of(request).headersEnded();
         // A connection is also idle while its request waits for us. A client that is slow still gets the timeout.
         request.addIdleTimeoutListener(timeout -> false);
-        exchange.attempt(() -> {
+        exchange.dispatch(() -> {
             chargeIfLong(exchange, request);
             dispatch(exchange, request.getMethod(), path);
         });

@@ -67,6 +67,11 @@ public final class Exchange implements Caller {
     private Runnable beforeSuccess = () -> {};
     private boolean failed;
 
+    /** The thread that is still in the request's first step, and the step that it will go on with. */
+    private volatile @Nullable Thread dispatching;
+
+    private @Nullable Runnable nextOnDispatcher;
+
     Exchange(Traffic traffic, Request request, Response response, Callback completion, Problem.Format errors) {
         this.traffic = traffic;
         this.request = request;
@@ -185,8 +190,24 @@ public final class Exchange implements Caller {
         beforeSuccess = () -> {};
     }
 
+    /** Runs the first step, and the second too if that has its place at once. Waking another thread costs more than a plan's search. */
+    void dispatch(Runnable first) {
+        dispatching = Thread.currentThread();
+        attempt(first);
+        dispatching = null;
+        Runnable second = nextOnDispatcher;
+        nextOnDispatcher = null;
+        if (second != null) {
+            attempt(second);
+        }
+    }
+
     /** Runs the next step of a request that holds a place. */
     public void resume(Runnable step) {
+        if (Thread.currentThread().equals(dispatching) && nextOnDispatcher == null) {
+            nextOnDispatcher = step;
+            return;
+        }
         trace.idleIn(Phase.QUEUE);
         try {
             traffic.threads().execute(() -> attempt(step));

@@ -24,15 +24,19 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The listening socket and two pools of threads. Network threads parse, copy and answer probes, and never wait for
- * anything. Request threads run the steps that hold a place in a lane.
+ * The listening socket and its threads. Only a step that holds a place in a lane may wait, and there are more threads
+ * than places, so some are always left to parse, copy and answer probes.
  */
 public final class HttpListener implements AutoCloseable {
     public static final int MAX_HEADER_BYTES = 32 << 10;
 
-    private static final int NETWORK_THREADS = 12;
+    private static final int NETWORK_THREADS = 16;
     private static final int SELECTORS = 2;
-    private static final int SPARE_REQUEST_THREADS = 4;
+    private static final int FEWEST_THREADS = 8;
+
+    /** One of these takes a selector over, so that the thread that found a request can answer it. */
+    private static final int RESERVED_THREADS = 4;
+
     private static final int ACCEPT_BACKLOG = 4096;
     private static final long POOLED_BUFFER_BYTES = 2 << 20;
     private static final int CACHED_TLS_SESSIONS = 1024;
@@ -46,18 +50,16 @@ public final class HttpListener implements AutoCloseable {
     private final Server server;
     private final ServerConnector connector;
     private final NetworkConnectionLimit connections;
-    private final QueuedThreadPool requestThreads;
     private final Traffic traffic;
     private @Nullable Dispatcher dispatcher;
 
     /** Binds the socket. Connections wait in its backlog until {@link #serve}. */
     public HttpListener(InetSocketAddress address, @Nullable SSLContext tls, Admission admission, Observer observer) {
-        requestThreads = pool("request", admission.threads() + SPARE_REQUEST_THREADS, 0);
-        traffic = new Traffic(admission, requestThreads, observer);
+        QueuedThreadPool threads = pool(admission.threads() + NETWORK_THREADS);
+        traffic = new Traffic(admission, threads, observer);
         ArrayByteBufferPool buffers =
                 new ArrayByteBufferPool(0, -1, -1, POOLED_BUFFERS_PER_SIZE, POOLED_BUFFER_BYTES, POOLED_BUFFER_BYTES);
-        server = new Server(pool("network", NETWORK_THREADS, SELECTORS), null, buffers);
-        server.addBean(requestThreads);
+        server = new Server(threads, null, buffers);
         server.setErrorHandler(new ProtocolErrors(observer));
         connector = connector(address, tls);
         server.addConnector(connector);
@@ -148,10 +150,10 @@ public final class HttpListener implements AutoCloseable {
                 : (int) byMemory;
     }
 
-    private static QueuedThreadPool pool(String name, int maxThreads, int reservedThreads) {
-        QueuedThreadPool pool = new QueuedThreadPool(maxThreads, SPARE_REQUEST_THREADS);
-        pool.setName(name);
-        pool.setReservedThreads(reservedThreads);
+    private static QueuedThreadPool pool(int maxThreads) {
+        QueuedThreadPool pool = new QueuedThreadPool(maxThreads, FEWEST_THREADS);
+        pool.setName("request");
+        pool.setReservedThreads(RESERVED_THREADS);
         pool.setStopTimeout(Duration.ofSeconds(2).toMillis());
         return pool;
     }
