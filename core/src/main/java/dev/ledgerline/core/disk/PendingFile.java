@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.SteadyClock;
+import dev.ledgerline.core.runtime.Turns;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Upload;
@@ -99,6 +100,7 @@ final class PendingFile implements Upload {
 
     /** Returns false if the target exists. Once linked, the target stays whatever fails: someone may have read it. */
     boolean publish() {
+        Turns.leave();
         try {
             file.force(false);
             boolean linked = link();

@@ -158,7 +158,7 @@ public final class IndexMerger {
                                 rows,
                                 firstHash + span * worker / workers,
                                 firstHash + span * (worker + 1) / workers)
-                        .writeTo(writer, isBackground ? cores::yieldToUrgent : () -> {});
+                        .writeTo(writer, cores::yieldToUrgent);
             }
         });
     }

@@ -15,7 +15,6 @@ final class PlanContext {
     final Indexes indexes;
     final Indexer indexer;
     final FullScans fullScans;
-    final PlanPermits permits;
     /**
      * What large plans may hold beyond a chunk each, so that stalled readers leave memory for small plans and indexes.
      */
@@ -28,7 +27,6 @@ final class PlanContext {
         this.indexes = new Indexes(resources);
         this.indexer = new Indexer(resources, indexes);
         this.readAheadKibibytes = new Semaphore((int) (resources.memory().shareBytes(Use.PLAN) / 3 / 1024));
-        this.permits = new PlanPermits(resources.platform(), resources.cores().count());
         this.fullScans = new FullScans(resources.platform(), indexer);
     }
 

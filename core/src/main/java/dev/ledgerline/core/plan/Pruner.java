@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Prefetch;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Cores.Priority;
+import dev.ledgerline.core.runtime.Effort;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -49,6 +51,7 @@ final class Pruner implements AutoCloseable {
     private final List<Section> sections = new ArrayList<>();
     private final IndexUse indexUse;
     private final AtomicLong rowsExamined = new AtomicLong();
+    private final Effort effort = new Effort();
     private List<Task> remaining = new ArrayList<>();
     private boolean begun;
     private boolean scansInFull;
@@ -104,15 +107,19 @@ final class Pruner implements AutoCloseable {
     /** Runs {@code job} for each index on the cores, at the priority that the plan has earned so far. */
     void inParallel(int count, IntConsumer job) {
         Cores cores = context.resources.cores();
-        boolean costly = scansInFull || rowsExamined.get() >= EXAMINED_ROWS_PER_WAVE;
-        Priority priority = isSmall() && !costly ? Priority.URGENT : Priority.BULK;
-        try (Cores.Urgent urgent = priority == Priority.URGENT ? cores.urgent() : null) {
-            if (patient) {
-                context.permits.withPermit(priority, () -> cores.forEach(priority, count, job));
-            } else {
-                cores.forEach(priority, count, job);
-            }
+        if (scansInFull || !isSmall()) {
+            effort.markCostly();
         }
+        Supplier<Boolean> loop = () -> {
+            cores.forEach(effort.isCostly() ? Priority.BULK : Priority.URGENT, count, i -> {
+                if (patient) {
+                    cores.yieldToUrgent();
+                }
+                job.accept(i);
+            });
+            return true;
+        };
+        var unused = patient ? cores.inTurn(effort, loop) : loop.get();
     }
 
     /** Lets the plan queue for the cores, and wait for an index. No commit may be waiting on it. */
@@ -134,6 +141,10 @@ final class Pruner implements AutoCloseable {
             files.forEach(run -> prefetch.addIfSmall(run.run()));
             prefetch.await();
             keyTerms.values().forEach(term -> term.prefetch(files));
+            if (patient) {
+                InlineIntervals tail = new InlineIntervals(termsByRule);
+                remaining.removeIf(task -> !tail.mayMatch(task.section.run(), rule));
+            }
             begun = true;
         }
         List<Found> found = new ArrayList<>();

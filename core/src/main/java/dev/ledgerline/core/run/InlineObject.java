@@ -2,6 +2,7 @@ package dev.ledgerline.core.run;
 
 import java.util.Arrays;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The only part of an inline run. It keeps what it decodes on itself, since every commit and plan comes back. */
@@ -16,8 +17,11 @@ final class InlineObject extends RunObject {
     /** Copied on write. A lost race only means decoding again. */
     private volatile @Nullable Retained[] kept = {};
 
+    private volatile Derived[] derived = {};
     private volatile long boundsBytes;
     private volatile long restBytes;
+
+    private record Derived(int hash, Object key, Object value) {}
 
     InlineObject(RunId run, byte[] bytes) {
         super(run, 0);
@@ -40,6 +44,25 @@ final class InlineObject extends RunObject {
         } else {
             into.wrap(Arrays.copyOfRange(bytes, (int) offset, end + ByteSource.SLACK_BYTES), 0, length);
         }
+    }
+
+    @SuppressWarnings("unchecked")
+    <T> T derived(Object key, Supplier<T> derive, ToLongFunction<T> size) {
+        Derived[] known = derived;
+        for (Derived each : known) {
+            if (each.hash == key.hashCode() && each.key.equals(key)) {
+                return (T) each.value;
+            }
+        }
+        T value = derive.get();
+        long withThis = boundsBytes + size.applyAsLong(value);
+        if (withThis <= Math.max(LEAST_BYTES_FOR_BOUNDS, bytes.length)) {
+            boundsBytes = withThis;
+            known = Arrays.copyOf(known, known.length + 1);
+            known[known.length - 1] = new Derived(key.hashCode(), key, value);
+            derived = known;
+        }
+        return value;
     }
 
     @Override

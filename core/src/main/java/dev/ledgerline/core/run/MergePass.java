@@ -1,6 +1,7 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.runtime.Turns;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.function.IntUnaryOperator;
@@ -64,6 +65,7 @@ final class MergePass {
     }
 
     private @Nullable Claim claim(PartPlan plan, VectorEncoder encoder) {
+        Turns.leave();
         turn.lock();
         try {
             if (!hasMore || hasFailed) {

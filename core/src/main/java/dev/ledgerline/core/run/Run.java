@@ -6,6 +6,8 @@ import dev.ledgerline.core.runtime.Cores;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -132,6 +134,11 @@ public final class Run {
     /** That of the leaf with this ordinal. */
     public KeyIndex keys(int leaf) {
         return keyIndexes.column(leaf);
+    }
+
+    /** What {@code derive} makes of this run's statistics. An inline run keeps that as it does its bounds, and a key always has one type. */
+    public <T> T derived(Object key, Supplier<T> derive, ToLongFunction<T> bytes) {
+        return object(0) instanceof InlineObject inline ? inline.derived(key, derive, bytes) : derive.get();
     }
 
     /** A cursor before the first row. */

@@ -37,7 +37,7 @@ public final class RunMerger {
      * Reserves its own memory, at most three quarters of the use's share. If there are more inputs than that can hold
      * open, it first merges groups of them into a spill. A failure leaves nothing behind.
      *
-     * @param priority {@code BACKGROUND} stays on the caller's thread and gives way to urgent work; the others use
+     * @param priority {@code BACKGROUND} stays on the caller's thread; the others use
      *     every core that the budget allows
      * @return null if no row is live
      */
@@ -137,7 +137,6 @@ public final class RunMerger {
         // The extra worker keeps a core busy while another waits for its part to become durable.
         MergeSizing sizing = MergeSizing.of(newestFirst, shareBytes, isBackground ? 1 : cores.count() + 1);
         try (Reservation memory = resources.memory().reserve(use, "merging runs", sizing.totalBytes())) {
-            Runnable pause = isBackground ? cores::yieldToUrgent : () -> {};
             MergePass pass = new MergePass(
                     newestFirst,
                     output,
@@ -145,7 +144,7 @@ public final class RunMerger {
                     flags,
                     sizing,
                     resources.platform().newLock(),
-                    pause);
+                    cores::yieldToUrgent);
             // Workers run for long and wait for the store, so they stay off the pool that serves plans.
             cores.forEachBlocking(sizing.workers(), worker -> pass.work());
         }

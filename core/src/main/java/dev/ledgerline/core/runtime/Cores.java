@@ -20,12 +20,6 @@ public interface Cores extends AutoCloseable {
         BACKGROUND
     }
 
-    /** Marks a small plan or a commit in flight until it is closed. */
-    interface Urgent extends AutoCloseable {
-        @Override
-        void close();
-    }
-
     int count();
 
     /** A pool thread that waits for the result runs the job itself if nobody has begun it, so nesting is safe. */
@@ -41,11 +35,16 @@ public interface Cores extends AutoCloseable {
     void forEachBlocking(int count, IntConsumer job);
 
     /**
-     * Runs a short job on the caller, once a core is free of such jobs. Hundreds of request threads that all compute would
-     * starve the few that they depend on: the sequencer's turn, the network and the JVM's compilers. A job that waits for
-     * the store gives its place up.
+     * Runs a job on the caller, once it has a {@linkplain Turns turn}. Hundreds of request threads that all compute would
+     * starve the few that they depend on: the sequencer's, the network's and the JVM's compilers. A job that waits for
+     * the store gives its turn up.
      */
-    <T> T inTurn(Supplier<T> job);
+    <T> T inTurn(Effort effort, Supplier<T> job);
+
+    /** For work that has cost nothing so far. */
+    default <T> T inTurn(Supplier<T> job) {
+        return inTurn(new Effort(), job);
+    }
 
     /** Begins a job that mostly waits for the store. It runs on the caller if no thread is free. */
     <T> Future<T> submitBlocking(Callable<T> job);
@@ -57,10 +56,8 @@ public interface Cores extends AutoCloseable {
      */
     boolean background(Runnable longJob);
 
-    /** Long work calls this between slices. It pauses briefly while urgent work is in flight, and never starves. */
+    /** Work that may be long calls this between slices. Once it is costly, it waits here for its next turn. */
     void yieldToUrgent();
-
-    Urgent urgent();
 
     /** Stops the threads. Jobs that arrive later run on their callers. */
     @Override
@@ -82,6 +79,9 @@ public interface Cores extends AutoCloseable {
 
     /** Waits for a submitted job, and rethrows its failure as it is. */
     static <T> T await(Future<T> job) {
+        if (!job.isDone()) {
+            Turns.leave();
+        }
         try (Trace.Span unused = Trace.awaitOthers()) {
             return job.get();
         } catch (ExecutionException failed) {

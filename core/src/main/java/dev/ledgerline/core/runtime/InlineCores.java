@@ -43,7 +43,7 @@ final class InlineCores implements Cores {
     }
 
     @Override
-    public <T> T inTurn(Supplier<T> job) {
+    public <T> T inTurn(Effort effort, Supplier<T> job) {
         return job.get();
     }
 
@@ -55,11 +55,6 @@ final class InlineCores implements Cores {
 
     @Override
     public void yieldToUrgent() {}
-
-    @Override
-    public Urgent urgent() {
-        return () -> {};
-    }
 
     @Override
     public void close() {}

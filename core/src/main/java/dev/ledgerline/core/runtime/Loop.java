@@ -38,6 +38,10 @@ final class Loop {
         this.job = job;
     }
 
+    boolean hasMore() {
+        return next.get() < count;
+    }
+
     /** Takes and runs one index, and says whether more are left. */
     boolean step() {
         int index = next.getAndIncrement();
@@ -75,6 +79,9 @@ final class Loop {
     /** Ignores interrupts, because the jobs still running use buffers that the owner frees next. */
     void complete(Platform platform) {
         runRemaining();
+        if (unfinished.get() > 0) {
+            Turns.leave();
+        }
         boolean interrupted = false;
         try (Trace.Span unused = Trace.awaitOthers()) {
             while (!platform.acquire(finished, LONG_WAIT)) {

@@ -1,9 +1,8 @@
 package dev.ledgerline.core.runtime;
 
 import dev.ledgerline.core.runtime.Cores.Priority;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Callable;
@@ -15,9 +14,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
@@ -33,17 +29,15 @@ final class PooledCores implements Cores {
     private static final int DISPLACED_THREADS_PER_CORE = 8;
 
     private static final int BACKGROUND_QUEUE_JOBS = 4096;
-    private static final long LONGEST_YIELD_NANOS = 2_000_000;
-    private static final long YIELD_STEP_NANOS = 200_000;
 
-    /** Newcomers may pass those who wait, since turns in strict order leave cores idle. This bounds the harm. */
-    private static final Duration LONGEST_WAIT_FOR_TURN = Duration.ofMillis(50);
+    /** Those who have the turns may be waiting for a slow disk rather than computing. */
+    private static final Duration LONGEST_WAIT_FOR_TURN = Duration.ofMillis(100);
 
     private final JobQueue queue = new JobQueue();
     private final int count;
     private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
     private final Semaphore displaceable;
-    private final Semaphore turns;
+    private final Turns turns;
     private final Semaphore storeThreads;
     private final Platform platform;
     private final ThreadPoolExecutor backgroundThread = new ThreadPoolExecutor(
@@ -53,14 +47,17 @@ final class PooledCores implements Cores {
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(BACKGROUND_QUEUE_JOBS),
             job -> Daemons.named("background", job));
-    private final AtomicInteger urgentInFlight = new AtomicInteger();
 
     PooledCores(int count, int storeThreads, Platform platform) {
         if (count < 1) {
             throw new IllegalArgumentException("A pool needs at least one thread.");
         }
         this.count = count;
-        this.turns = new Semaphore(count);
+        this.turns = new Turns(
+                count,
+                LONGEST_WAIT_FOR_TURN,
+                System::nanoTime,
+                ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         this.platform = platform;
         this.storeThreads = new Semaphore(Math.max(STORE_THREADS_PER_LOOP, storeThreads));
         this.displaceable = new Semaphore(DISPLACED_THREADS_PER_CORE * count);
@@ -92,7 +89,14 @@ final class PooledCores implements Cores {
                 return super.get();
             }
         };
-        if (!queue.add(priority, Trace.carry(task))) {
+        Effort effort = Turns.effortFor(priority);
+        Runnable paced = () -> {
+            if (!task.isDone()) {
+                turns.pace();
+                task.run();
+            }
+        };
+        if (!queue.add(priority, Trace.carry(() -> turns.onAccount(effort, paced)))) {
             task.run();
         }
         return task;
@@ -103,27 +107,29 @@ final class PooledCores implements Cores {
         if (count <= 0) {
             return;
         }
+        Effort effort = Turns.effortFor(priority);
         Loop loop = new Loop(count, job, waiting -> {
             // Urgent work's waits overlap, as long as that leaves each core a thread to spare.
             if (priority == Priority.URGENT && displaceable.availablePermits() > 2 * count()) {
-                addHelper(priority, waiting);
+                addHelper(priority, effort, waiting);
             }
         });
         for (int helper = 1; helper < Math.min(count, count()); helper++) {
-            addHelper(priority, loop);
+            addHelper(priority, effort, loop);
         }
         loop.complete(Platform.system());
     }
 
-    private void addHelper(Priority priority, Loop loop) {
-        queue.add(priority, Trace.carry(() -> help(priority, loop)));
+    private void addHelper(Priority priority, Effort effort, Loop loop) {
+        queue.add(priority, Trace.carry(() -> turns.onAccount(effort, () -> help(priority, effort, loop))));
     }
 
     /** Goes back into the queue whenever another job waits, so that a long loop delays it by one index at most. */
-    private void help(Priority priority, Loop loop) {
-        while (loop.step()) {
-            if (queue.hasWaiting() || !threads.contains(Thread.currentThread())) {
-                addHelper(priority, loop);
+    private void help(Priority priority, Effort effort, Loop loop) {
+        while (loop.hasMore()) {
+            turns.pace();
+            if (loop.step() && (queue.hasWaiting() || !threads.contains(Thread.currentThread()))) {
+                addHelper(priority, effort, loop);
                 return;
             }
         }
@@ -135,22 +141,18 @@ final class PooledCores implements Cores {
             return;
         }
         Loop loop = new Loop(count, job);
+        Effort effort = Turns.effortFor(Priority.BULK);
+        Runnable worker = () -> turns.onAccount(effort, loop::runRemaining);
         int workers = 1;
-        while (workers < Math.min(count, STORE_THREADS_PER_LOOP) && tryStoreThread(Trace.carry(loop::runRemaining))) {
+        while (workers < Math.min(count, STORE_THREADS_PER_LOOP) && tryStoreThread(Trace.carry(worker))) {
             workers++;
         }
-        loop.complete(Platform.system());
+        turns.onAccount(effort, () -> loop.complete(Platform.system()));
     }
 
     @Override
-    public <T> T inTurn(Supplier<T> job) {
-        if (!turns.tryAcquire()
-                && !Trace.get(Phase.PERMIT, () -> Platform.system().acquire(turns, LONGEST_WAIT_FOR_TURN))) {
-            return job.get();
-        }
-        List<T> result = new ArrayList<>(1);
-        StoreWaits.holding(turns::release, () -> result.add(job.get()));
-        return result.get(0);
+    public <T> T inTurn(Effort effort, Supplier<T> job) {
+        return turns.inTurn(effort, job);
     }
 
     @Override
@@ -166,7 +168,8 @@ final class PooledCores implements Cores {
     @Override
     public boolean background(Runnable longJob) {
         try {
-            backgroundThread.execute(() -> runLoggingFailure(longJob));
+            backgroundThread.execute(
+                    () -> turns.onAccount(Turns.effortFor(Priority.BACKGROUND), () -> runLoggingFailure(longJob)));
             return true;
         } catch (RejectedExecutionException full) {
             return false;
@@ -175,25 +178,7 @@ final class PooledCores implements Cores {
 
     @Override
     public void yieldToUrgent() {
-        // A pool thread that slept would withhold its core from the very work that it yields to.
-        if (urgentInFlight.get() == 0 || threads.contains(Thread.currentThread())) {
-            return;
-        }
-        long deadline = System.nanoTime() + LONGEST_YIELD_NANOS;
-        while (urgentInFlight.get() > 0 && System.nanoTime() - deadline < 0) {
-            LockSupport.parkNanos(YIELD_STEP_NANOS);
-        }
-    }
-
-    @Override
-    public Urgent urgent() {
-        urgentInFlight.incrementAndGet();
-        AtomicBoolean open = new AtomicBoolean(true);
-        return () -> {
-            if (open.getAndSet(false)) {
-                urgentInFlight.decrementAndGet();
-            }
-        };
+        turns.pace();
     }
 
     @Override

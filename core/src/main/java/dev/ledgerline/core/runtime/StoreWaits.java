@@ -49,6 +49,7 @@ public final class StoreWaits {
 
     /** The calling thread is about to wait for a remote store, or for another thread that may be doing so. */
     public static void announce() {
+        Turns.leave();
         announcer().run();
     }
 

@@ -161,9 +161,10 @@ final class Sorter implements AutoCloseable {
         if (busy.size() == 1) {
             busy.get(0).parse(text);
         } else {
-            cores.yieldToUrgent();
-            cores.forEach(
-                    Cores.Priority.BULK, busy.size(), lane -> busy.get(lane).parse(text));
+            cores.forEach(Cores.Priority.BULK, busy.size(), lane -> {
+                cores.yieldToUrgent();
+                busy.get(lane).parse(text);
+            });
         }
         busy.forEach(this::take);
     }

@@ -15,7 +15,6 @@ import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.IndexAhead;
-import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.TablePin;
@@ -29,8 +28,6 @@ import java.util.function.Supplier;
 
 /** Puts together the requests that make a version, and sends them to the sequencer. Thread-safe. */
 final class Commits {
-    /** Background work pauses for commits up to this size. */
-    private static final int URGENT_ACTIONS = 256;
     /** Up to here, parsing takes about a millisecond. */
     private static final int SHORT_BODY_BYTES = 128 << 10;
 
@@ -144,12 +141,9 @@ final class Commits {
         Change change = commit.change();
         requirePlaced(commit);
         IndexAhead.ahead(storage, planner, state, change.adds());
-        boolean isSmall = change.addCount() + change.removeCount() <= URGENT_ACTIONS;
-        try (Cores.Urgent unused = isSmall ? storage.resources().cores().urgent() : null) {
-            return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)), ageCheck(commit), pin)
-                    .map(answer -> new CommitResult(answer.number(), answer.skipped()))
-                    .recovering(LedgerlineException.class, e -> unlessRepeated(commit, e));
-        }
+        return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)), ageCheck(commit), pin)
+                .map(answer -> new CommitResult(answer.number(), answer.skipped()))
+                .recovering(LedgerlineException.class, e -> unlessRepeated(commit, e));
     }
 
     /** A repeat gets its first answer, wherever its files lie by now. A recovered table has the keys of its backup. */

@@ -107,10 +107,9 @@ class CoresTest {
     }
 
     @Test
-    void backgroundWorkOutlivesAFailureAndEndlessUrgentWork() {
+    void backgroundWorkOutlivesAFailure() {
         CompletableFuture<String> finished = new CompletableFuture<>();
-        try (Cores cores = Cores.pool(1);
-                Cores.Urgent unused = cores.urgent()) {
+        try (Cores cores = Cores.pool(1)) {
             cores.background(() -> {
                 throw new IllegalStateException("expected by this test");
             });

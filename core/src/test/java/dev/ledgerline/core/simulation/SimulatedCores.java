@@ -2,6 +2,7 @@ package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Cores.Priority;
+import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
@@ -68,7 +69,7 @@ final class SimulatedCores implements Cores {
     }
 
     @Override
-    public <T> T inTurn(Supplier<T> job) {
+    public <T> T inTurn(Effort effort, Supplier<T> job) {
         return job.get();
     }
 
@@ -102,11 +103,6 @@ final class SimulatedCores implements Cores {
 
     @Override
     public void yieldToUrgent() {}
-
-    @Override
-    public Urgent urgent() {
-        return inline.urgent();
-    }
 
     @Override
     public void close() {}

@@ -1,0 +1,29 @@
+package dev.ledgerline.core.runtime;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The processor time that one piece of work has taken, on all its threads. It decides how that work is served. Thread-safe. */
+public final class Effort {
+    /** Several times what a small plan or commit takes, also before its code has been compiled. */
+    static final long CHEAP_NANOS = 8_000_000;
+
+    private final AtomicLong spentNanos = new AtomicLong();
+    private volatile boolean isKnownCostly;
+
+    public boolean isCostly() {
+        return isKnownCostly || spentNanos() > CHEAP_NANOS;
+    }
+
+    /** For work that need not prove it. */
+    public void markCostly() {
+        isKnownCostly = true;
+    }
+
+    long spentNanos() {
+        return spentNanos.get();
+    }
+
+    void add(long nanos) {
+        spentNanos.addAndGet(nanos);
+    }
+}

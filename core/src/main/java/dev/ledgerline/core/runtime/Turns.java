@@ -1,0 +1,205 @@
+package dev.ledgerline.core.runtime;
+
+import java.time.Duration;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which threads compute, since the system would share the cores evenly among all of them. Cheap work has a turn
+ * for each core. Costly work shares the cores that this leaves, in short slices and the cheapest first, and leaves one
+ * free while cheap work keeps coming. Only speed depends on a turn, so nobody waits long for one. Thread-safe.
+ */
+public final class Turns {
+    private static final long SLICE_NANOS = 1_000_000;
+
+    /** A core is kept free for this long after cheap work. */
+    private static final long RESERVED_NANOS = 1_000_000_000;
+
+    /** A waiter counts as having come later by a quarter of what it has cost, up to this. */
+    private static final long LONGEST_HANDICAP_NANOS = 20_000_000;
+
+    private static final ThreadLocal<@Nullable Stay> STAY = new ThreadLocal<>();
+
+    private final int cores;
+    private final Duration patience;
+    private final LongSupplier nanoClock;
+    private final LongSupplier threadCpuNanos;
+
+    /** Newcomers may pass those who wait, since turns in strict order leave cores idle. */
+    private final Semaphore cheapTurns;
+
+    private volatile long reservedUntilNanos;
+
+    // Guarded by this.
+    private final Queue<Waiter> waiting = new PriorityQueue<>((a, b) -> Long.signum(a.rankNanos - b.rankNanos));
+    private int costlyRunning;
+
+    private record Waiter(long rankNanos, Semaphore admitted) {}
+
+    private enum Turn {
+        NONE,
+        CHEAP,
+        COSTLY
+    }
+
+    Turns(int cores, Duration patience, LongSupplier nanoClock, LongSupplier threadCpuNanos) {
+        this.cores = cores;
+        this.patience = patience;
+        this.nanoClock = nanoClock;
+        this.threadCpuNanos = threadCpuNanos;
+        this.cheapTurns = new Semaphore(cores);
+        this.reservedUntilNanos = nanoClock.getAsLong();
+    }
+
+    /** The calling thread is about to wait, and gives up any turn. Costly work takes another at its next slice. */
+    public static void leave() {
+        Stay stay = STAY.get();
+        if (stay != null) {
+            stay.leave();
+        }
+    }
+
+    /** Whose account the jobs go on that the calling thread hands to others. */
+    static Effort effortFor(Cores.Priority priority) {
+        Stay stay = STAY.get();
+        boolean isUrgent = priority == Cores.Priority.URGENT;
+        Effort effort = stay != null && (isUrgent || stay.effort.isCostly()) ? stay.effort : new Effort();
+        if (!isUrgent) {
+            effort.markCostly();
+        }
+        return effort;
+    }
+
+    /** Runs {@code job} once it has a turn. */
+    <T> T inTurn(Effort effort, Supplier<T> job) {
+        try (Stay stay = new Stay(effort)) {
+            if (effort.isCostly()) {
+                stay.pace();
+            } else if (cheapTurns.tryAcquire() || await(cheapTurns)) {
+                stay.turn = Turn.CHEAP;
+            }
+            return job.get();
+        } finally {
+            if (!effort.isCostly()) {
+                reservedUntilNanos = nanoClock.getAsLong() + RESERVED_NANOS;
+            }
+        }
+    }
+
+    /** Runs {@code job}, which has no turn until it calls {@link #pace}. */
+    void onAccount(Effort effort, Runnable job) {
+        try (Stay unused = new Stay(effort)) {
+            job.run();
+        }
+    }
+
+    /** See {@link Cores#yieldToUrgent}. */
+    void pace() {
+        Stay stay = STAY.get();
+        if (stay == null) {
+            onAccount(effortFor(Cores.Priority.BULK), this::pace);
+        } else {
+            stay.pace();
+        }
+    }
+
+    synchronized int waiting() {
+        return waiting.size() + cheapTurns.getQueueLength();
+    }
+
+    private boolean await(Semaphore signal) {
+        return Trace.get(Phase.PERMIT, () -> Platform.system().acquire(signal, patience));
+    }
+
+    /** @param isHeld whether the caller has a turn, which it keeps unless another has a better claim */
+    private void takeCostlyTurn(Effort effort, boolean isHeld) {
+        long handicapNanos = Math.min(LONGEST_HANDICAP_NANOS, effort.spentNanos() / 4);
+        Waiter waiter = new Waiter(nanoClock.getAsLong() + handicapNanos, new Semaphore(0));
+        synchronized (this) {
+            costlyRunning -= isHeld ? 1 : 0;
+            waiting.add(waiter);
+            admit();
+        }
+        if (!waiter.admitted.tryAcquire() && !await(waiter.admitted)) {
+            synchronized (this) {
+                costlyRunning += waiting.remove(waiter) ? 1 : 0;
+            }
+        }
+    }
+
+    private synchronized void endCostlyTurn() {
+        costlyRunning--;
+        admit();
+    }
+
+    /** Costly work always gets half of the cores, since commits end up waiting for checkpoints and compactions. */
+    private void admit() {
+        int forCheapWork = Math.max(1, cores - cheapTurns.availablePermits());
+        while (!waiting.isEmpty() && costlyRunning < Math.max((cores + 1) / 2, cores - forCheapWork)) {
+            costlyRunning++;
+            waiting.remove().admitted.release();
+        }
+    }
+
+    /** One thread's work on one account. */
+    private final class Stay implements AutoCloseable {
+        private final Effort effort;
+        private final @Nullable Stay outer = STAY.get();
+        private Turn turn = Turn.NONE;
+        private long sliceBeganNanos = nanoClock.getAsLong();
+        private long chargedCpuNanos = threadCpuNanos.getAsLong();
+
+        Stay(Effort effort) {
+            this.effort = effort;
+            Turns.leave();
+            STAY.set(this);
+        }
+
+        void pace() {
+            long nowNanos = nanoClock.getAsLong();
+            boolean isSliceOver = nowNanos - sliceBeganNanos >= SLICE_NANOS;
+            if (isSliceOver) {
+                sliceBeganNanos = nowNanos;
+                charge();
+            }
+            if (!effort.isCostly() || (turn == Turn.COSTLY && !isSliceOver)) {
+                return;
+            }
+            boolean isReserved = nowNanos - reservedUntilNanos < 0;
+            if (turn == Turn.CHEAP || !isReserved) {
+                leave();
+            }
+            if (isReserved) {
+                takeCostlyTurn(effort, turn == Turn.COSTLY);
+                turn = Turn.COSTLY;
+                sliceBeganNanos = nanoClock.getAsLong();
+            }
+        }
+
+        void leave() {
+            if (turn == Turn.CHEAP) {
+                cheapTurns.release();
+            } else if (turn == Turn.COSTLY) {
+                endCostlyTurn();
+            }
+            turn = Turn.NONE;
+        }
+
+        private void charge() {
+            long cpuNanos = threadCpuNanos.getAsLong();
+            effort.add(cpuNanos - chargedCpuNanos);
+            chargedCpuNanos = cpuNanos;
+        }
+
+        @Override
+        public void close() {
+            leave();
+            charge();
+            STAY.set(outer);
+        }
+    }
+}
