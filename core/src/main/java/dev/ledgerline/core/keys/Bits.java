@@ -31,13 +31,17 @@ final class Bits {
         int bits = 0;
         int at = start;
         for (int i = 0; i < count; i++) {
-            pending |= (values[i] & mask) << bits;
+            long value = values[i] & mask;
+            pending |= value << bits;
             bits += width;
-            putWord(into, at, pending);
-            at += bits >>> 3;
-            pending >>>= bits & ~7;
-            bits &= 7;
+            if (bits >= Long.SIZE) {
+                putWord(into, at, pending);
+                at += Long.BYTES;
+                bits -= Long.SIZE;
+                pending = value >>> (width - bits);
+            }
         }
+        putWord(into, at, pending);
         return start + packedBytes(count, width);
     }
 

@@ -81,7 +81,7 @@ final class PostingMerge {
             count = source.take(base, limit, count);
         }
         sources.removeIf(source -> source.next == source.end && !(source.nextPage() && source.load()));
-        sorter.sort(round, count);
+        sorter.sort(round, count, limit);
         long rowMask = (1L << rowBits) - 1;
         for (int i = 0; i < count; i++) {
             out.add(base + (round[i] >>> rowBits), (int) (round[i] & rowMask));

@@ -132,7 +132,7 @@ public final class PostingSorter implements AutoCloseable {
     }
 
     private static void drain(int number, Column column, KeyOutput out) {
-        new LongSort().sort(column.postings, column.count);
+        new LongSort().sort(column.postings, column.count, Long.MAX_VALUE);
         try (PostingWriter writer = out.writer(number)) {
             for (int i = 0; i < column.count; i++) {
                 long posting = column.postings[i];

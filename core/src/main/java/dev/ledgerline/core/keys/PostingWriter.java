@@ -110,30 +110,53 @@ public final class PostingWriter implements AutoCloseable {
                 postings, ranks[postings - 1] - ranks[0] + 1, Bits.width(allRows), hashes[0], hashes[postings - 1]);
     }
 
-    /** Overwrites the page's hashes with their distinct distances from the first. */
     private void encode(PageShape shape) {
         Arrays.fill(page, (byte) 0);
         shape.writeTo(page);
+        encodeStarts(shape);
+        int lowBits = shape.lowBits();
+        encodeHighs(shape.distinct(), lowBits);
+        int rowsOffset = Bits.pack(hashes, shape.distinct(), lowBits, page, shape.lowsOffset());
+        Bits.pack(rows, shape.postings(), shape.rowBits(), page, rowsOffset);
+    }
+
+    /** Also overwrites the page's hashes with their distinct distances from the first. */
+    private void encodeStarts(PageShape shape) {
+        long firstHash = shape.firstHash();
+        int postings = shape.postings();
+        if (shape.distinct() == postings) {
+            for (int i = 0; i < postings; i++) {
+                hashes[i] -= firstHash;
+            }
+            return;
+        }
         int starts = shape.startsOffset();
+        int firstRank = ranks[0];
         int before = -1;
-        for (int from = 0; from < shape.postings(); from += Long.SIZE) {
+        for (int from = 0; from < postings; from += Long.SIZE) {
             long word = 0;
-            for (int i = from; i < Math.min(shape.postings(), from + Long.SIZE); i++) {
-                int place = ranks[i] - ranks[0];
-                hashes[place] = hashes[i] - shape.firstHash();
+            for (int i = from, to = Math.min(postings, from + Long.SIZE); i < to; i++) {
+                int place = ranks[i] - firstRank;
+                hashes[place] = hashes[i] - firstHash;
                 word |= (long) (place - before) << i;
                 before = place;
             }
-            if (shape.distinct() < shape.postings()) {
-                Bits.putWord(page, starts + from / Byte.SIZE, word);
-            }
+            Bits.putWord(page, starts + from / Byte.SIZE, word);
         }
-        int lowBits = shape.lowBits();
-        for (int i = 0; i < shape.distinct(); i++) {
+    }
+
+    private void encodeHighs(int distinct, int lowBits) {
+        long word = 0;
+        int wordNumber = 0;
+        for (int i = 0; i < distinct; i++) {
             int bit = (int) (hashes[i] >>> lowBits) + i;
-            page[PageShape.HEADER_BYTES + (bit >>> 3)] |= (byte) (1 << (bit & 7));
+            if (bit >>> 6 != wordNumber) {
+                Bits.putWord(page, PageShape.HEADER_BYTES + Long.BYTES * wordNumber, word);
+                word = 0;
+                wordNumber = bit >>> 6;
+            }
+            word |= 1L << bit;
         }
-        int rowsOffset = Bits.pack(hashes, shape.distinct(), lowBits, page, shape.lowsOffset());
-        Bits.pack(rows, shape.postings(), shape.rowBits(), page, rowsOffset);
+        Bits.putWord(page, PageShape.HEADER_BYTES + Long.BYTES * wordNumber, word);
     }
 }
