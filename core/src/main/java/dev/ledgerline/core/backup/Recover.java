@@ -129,7 +129,7 @@ public final class Recover {
         LongConsumer done = copier.meter().begin("Writing the entries", files, "files");
         List<LiveRun> runs = new ArrayList<>();
         for (List<LiveRun> window : CompactionPolicy.windows(
-                image.files().runs(), LiveRun::liveRows, CompactionPolicy.largestRunRows(files))) {
+                image.files().runs(), LiveRun::liveWeight, CompactionPolicy.largestRunWeight(image.files()))) {
             RunRef run = adopt(from.open(new Snapshot(window)), target);
             if (run != null) {
                 runs.add(LiveRun.whole(run));

@@ -215,8 +215,8 @@ public final class Compactor {
             List<LiveRun> stored = state.files().runs().stream()
                     .filter(run -> isNew.test(run.ref()))
                     .toList();
-            int maxRows = CompactionPolicy.largestRunRows(state.files().liveFiles());
-            List<List<LiveRun>> windows = CompactionPolicy.windows(stored, LiveRun::liveRows, maxRows);
+            int maxWeight = CompactionPolicy.largestRunWeight(state.files());
+            List<List<LiveRun>> windows = CompactionPolicy.windows(stored, LiveRun::liveWeight, maxWeight);
             IntConsumer rewrite = i -> done.add(new Replacement(
                     windows.get(i).stream().map(LiveRun::id).toList(),
                     isAwaited
@@ -288,7 +288,7 @@ public final class Compactor {
                     () -> List.of(Relayout.droppingRecords(RecordKind.KEYS, expiredKeys, slot()))));
         }
         for (List<LiveRun> inputs : CompactionPolicy.forFiles(state.files(), id -> !unavailable.contains(id))) {
-            long rows = inputs.stream().mapToLong(LiveRun::liveRows).sum();
+            long rows = inputs.stream().mapToLong(LiveRun::liveWeight).sum();
             Kind kind = rows / inputs.size() < NEWEST_RUN_ROWS ? Kind.NEWEST_FILES : Kind.FILES;
             jobs.add(new Job(
                     kind,
@@ -342,7 +342,7 @@ public final class Compactor {
         List<MaskedRun> like = storage.open(table.head().peek().files());
         for (LiveRun output : merged.outputs()) {
             RunRef run = output.ref();
-            previews(Size.of(run.rows()))
+            previews(Size.of(run.weight()))
                     .show(
                             run,
                             () -> IoClass.FILL_AHEAD.run(
@@ -352,7 +352,7 @@ public final class Compactor {
     }
 
     private Rewrite merge(List<LiveRun> inputs, long bornSlot, Cores.Priority priority) {
-        long rows = inputs.stream().mapToLong(LiveRun::liveRows).sum();
+        long rows = inputs.stream().mapToLong(LiveRun::liveWeight).sum();
         if (rows > LARGE_ROWS) {
             CompactionJob.Input job = new CompactionJob.Input(inputs);
             RunRef output = board.run(

@@ -76,6 +76,20 @@ public final class RunKeys {
         CachedObject.fetchAll(ranges);
     }
 
+    /** Begins to fetch an index of one object, which is about to be read whole. Returns at once. */
+    public void readAhead() {
+        if (isRemote() && ref.objects() == 1) {
+            cached(0).readAhead(new Span(0, ref.bytes()));
+        }
+    }
+
+    /** Copies one object from a remote store to the local disk, if there is room, and waits. */
+    public void keepLocally(int object, String owner) {
+        if (isRemote()) {
+            cached(object).keep(owner, () -> List.of(new Span(0, sizeOf(object))), null);
+        }
+    }
+
     /** Checks sums, order and rows, for an index that someone else wrote. */
     public void verify() {
         RunKeys uncached = uncached();
@@ -135,7 +149,7 @@ public final class RunKeys {
     }
 
     Window newWindow() {
-        return new Window(objects, ref);
+        return new Window(objects, ref, cache != null);
     }
 
     CorruptException corruptDirectory() {
@@ -154,10 +168,23 @@ public final class RunKeys {
         return ref.inline() == null && objects.store() instanceof BlockCache;
     }
 
+    private CachedObject cached(int object) {
+        return ((BlockCache) objects.store()).object(objects.name(object));
+    }
+
+    private long sizeOf(int object) {
+        return object == ref.directory().object()
+                ? (long) ref.directoryOffset() + ref.directoryLength()
+                : listed().stream()
+                        .flatMap(column -> column.groups().stream())
+                        .filter(group -> group.extent().object() == object)
+                        .mapToLong(group -> group.extent().length())
+                        .sum();
+    }
+
     private void want(Extent read, List<CachedObject.Range> ranges) {
         if (ranges.size() < MOST_FETCHED_RANGES) {
-            CachedObject object = ((BlockCache) objects.store()).object(objects.name(read.object()));
-            ranges.add(new CachedObject.Range(object, new Span(read.offset(), read.length())));
+            ranges.add(new CachedObject.Range(cached(read.object()), new Span(read.offset(), read.length())));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.keys;
 
+import dev.ledgerline.core.cache.BlockCache;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
@@ -8,12 +9,15 @@ import org.jspecify.annotations.Nullable;
 final class Window {
     private final KeyObjects objects;
     private final byte @Nullable [] inline;
+    private final boolean readsKeptCopies;
     private Extent held = Extent.NONE;
 
     /** Goes on for a word past any page. */
     byte[] bytes = {};
 
-    Window(KeyObjects objects, KeyRef ref) {
+    /** @param readsKeptCopies false to learn what the store holds, which a copy from an earlier process does not tell */
+    Window(KeyObjects objects, KeyRef ref, boolean readsKeptCopies) {
+        this.readsKeptCopies = readsKeptCopies;
         this.objects = objects;
         this.inline = ref.inline();
         if (inline != null) {
@@ -40,7 +44,12 @@ final class Window {
         if (bytes.length < range.length() + Long.BYTES) {
             bytes = new byte[range.length() + Long.BYTES];
         }
-        objects.store().read(objects.name(range.object()), range.offset(), bytes, 0, range.length());
+        String name = objects.name(range.object());
+        if (readsKeptCopies && objects.store() instanceof BlockCache blocks) {
+            blocks.object(name).read(range.offset(), bytes, 0, range.length());
+        } else {
+            objects.store().read(name, range.offset(), bytes, 0, range.length());
+        }
         held = range;
     }
 

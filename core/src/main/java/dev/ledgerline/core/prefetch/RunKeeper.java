@@ -17,6 +17,7 @@ import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,6 +67,7 @@ public final class RunKeeper {
     private static final class Holdings {
         final Set<RunId> tried = ConcurrentHashMap.newKeySet();
         final Set<RunId> local = ConcurrentHashMap.newKeySet();
+        final Set<RunId> keysTried = new HashSet<>();
         List<Wanted> wanted = List.of();
         long lookedNanos;
     }
@@ -110,7 +112,8 @@ public final class RunKeeper {
                 .limit(lane == Kind.RESULTS ? RESULTS_PER_ROUND : SMALL_RUNS_AT_ONCE)
                 .toList();
         if (missing.isEmpty()) {
-            return false;
+            return isCached
+                    && KeysAhead.fetchSome(storage, holdings.wanted.stream().map(Wanted::run), holdings.keysTried);
         }
         List<Wanted> together = missing.stream()
                 .takeWhile(each -> isCached && Runs.isSmall(each.run))
@@ -143,7 +146,7 @@ public final class RunKeeper {
     private List<Wanted> runsOfSize(Compactor.Size size, Holdings holdings, TableState state) {
         List<Wanted> wanted = new ArrayList<>();
         RunRef next = upcoming.next(size, state, holdings.tried::contains);
-        Stream.concat(liveRuns(state).filter(run -> Compactor.Size.of(run.rows()) == size), Stream.ofNullable(next))
+        Stream.concat(liveRuns(state).filter(run -> Compactor.Size.of(run.weight()) == size), Stream.ofNullable(next))
                 .sorted(Comparator.comparingInt(RunRef::rows))
                 .forEach(run -> wanted.add(new Wanted(
                         run,
@@ -190,12 +193,14 @@ public final class RunKeeper {
                             storage.store().location() + " " + lane,
                             ids.stream().map(RunId::toString).collect(Collectors.toSet()));
             holdings.tried.retainAll(ids);
+            holdings.keysTried.retainAll(ids);
             holdings.local.retainAll(ids);
         }
         long now = storage.platform().nanoTime();
         if (isCached && now - holdings.lookedNanos >= LOOK_AGAIN_EVERY.toNanos()) {
             holdings.lookedNanos = now;
             holdings.tried.clear();
+            holdings.keysTried.clear();
         }
         return holdings;
     }

@@ -91,7 +91,7 @@ final class UpcomingRuns {
         return (anySize && state.isCheckpointDue())
                 || CompactionPolicy.forFiles(state.files(), id -> true).stream()
                         .mapToLong(inputs ->
-                                inputs.stream().mapToLong(LiveRun::liveRows).sum())
+                                inputs.stream().mapToLong(LiveRun::liveWeight).sum())
                         .anyMatch(rows -> (anySize || rows >= Previews.FEWEST_ROWS) && Size.of(rows) == lane);
     }
 

@@ -41,6 +41,12 @@ public final class CompactionPolicy {
         return (int) Math.max(1 << 20, Math.min(liveFiles / 16, 1 << 25));
     }
 
+    /** The same by {@link LiveRun#liveWeight}, so that a few files with millions of keys are not rewritten as if they were few. */
+    public static int largestRunWeight(Snapshot files) {
+        return largestRunRows(
+                files.runs().stream().mapToLong(LiveRun::liveWeight).sum());
+    }
+
     /** The merges of stored runs that are worth doing now, smallest first. They share no run. */
     public static List<List<LiveRun>> forFiles(Snapshot files, Predicate<RunId> available) {
         List<List<LiveRun>> jobs = new ArrayList<>();
@@ -52,11 +58,11 @@ public final class CompactionPolicy {
             jobs.add(empty);
         }
         List<LiveRun> others = stored.stream().filter(run -> run.liveRows() > 0).toList();
-        jobs.addAll(tiers(others, LiveRun::liveRows, largestRunRows(files.liveFiles())));
+        jobs.addAll(tiers(others, LiveRun::liveWeight, largestRunWeight(files)));
         Set<RunId> taken = jobs.stream().flatMap(List::stream).map(LiveRun::id).collect(Collectors.toSet());
         others.stream()
-                .filter(run ->
-                        run.dead().count() > Math.max(run.liveRows(), SMALLEST_TIER_ROWS) && !taken.contains(run.id()))
+                .filter(run -> run.ref().weight() - run.liveWeight() > Math.max(run.liveWeight(), SMALLEST_TIER_ROWS)
+                        && !taken.contains(run.id()))
                 .forEach(run -> jobs.add(List.of(run)));
         return jobs;
     }

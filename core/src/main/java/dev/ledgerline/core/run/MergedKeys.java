@@ -4,6 +4,7 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.keys.IndexMerger;
 import dev.ledgerline.core.keys.KeyIndex;
 import dev.ledgerline.core.keys.Renumbering;
+import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import java.util.List;
@@ -30,13 +31,23 @@ final class MergedKeys {
             long wanted = IndexMerger.wantedBytes(
                     inputs, output.rows(), isBackground ? 1 : resources.cores().count() + 1);
             long bytes = Math.min(pathBytes + wanted, MergeSizing.allowance(share));
-            try (Reservation memory = resources.memory().reserve(use, "merging keys", bytes)) {
+            try (Reservation memory = reserve(resources.memory(), use, bytes, pathBytes)) {
                 Runnable pause = isBackground ? resources.cores()::yieldToUrgent : () -> {};
                 Renumbering rows = visitor -> renumber(new KeyMerge(newestFirst, pathBytes), visitor, pause);
                 new IndexMerger(resources, column, output.rows(), memory.bytes() - pathBytes, isBackground, rows)
                         .merge(inputs, output.keys());
             }
         }
+    }
+
+    /** Makes do with less while other work holds memory, since giving up here would throw the parts away. */
+    private static Reservation reserve(MemoryBudget budget, Use use, long bytes, long pathBytes) {
+        long flexibleBytes = bytes - pathBytes;
+        Reservation memory = budget.reserve(use, "merging keys", pathBytes + flexibleBytes / 4);
+        if (!memory.tryResize(bytes)) {
+            memory.tryResize(pathBytes + flexibleBytes / 2);
+        }
+        return memory;
     }
 
     private static long pathBytes(MaskedRun input) {

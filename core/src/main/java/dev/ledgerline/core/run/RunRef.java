@@ -28,6 +28,8 @@ public final class RunRef {
     /** Set in the footer's length if the reference of a key index follows. */
     private static final int HAS_KEYS = 1 << 31;
 
+    private static final int KEY_BYTES_PER_ROW = 512;
+
     private final RunId id;
     private final int rows;
     private final int parts;
@@ -84,6 +86,11 @@ public final class RunRef {
     /** The same without its key index. */
     public long entryBytes() {
         return bytes;
+    }
+
+    /** What it costs to rewrite, in rows. A file with more than about a hundred keys counts as several. */
+    public long weight() {
+        return Math.max(rows, (bytes() - bytes) / KEY_BYTES_PER_ROW);
     }
 
     public boolean hasKeys() {

@@ -148,6 +148,7 @@ public final class Runs {
     public void readAhead(RunRef ref) {
         if (isSmall(ref)) {
             open(ref).object(0).prefetch(0, ref.entryBytes());
+            openKeys(ref).readAhead();
         }
     }
 

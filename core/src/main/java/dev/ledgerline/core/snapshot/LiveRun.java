@@ -19,6 +19,11 @@ public record LiveRun(@Tag("r") RunRef ref, @Tag("d") DeadRows dead) {
         return ref.rows() - dead.count();
     }
 
+    /** The live rows' part of {@link RunRef#weight}. */
+    public long liveWeight() {
+        return ref.weight() * liveRows() / ref.rows();
+    }
+
     /** The stored or inline things that this needs in order to be read. */
     public Stream<RunId> named() {
         DeadRows.Saved saved = dead.saved();

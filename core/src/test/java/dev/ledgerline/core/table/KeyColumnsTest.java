@@ -10,12 +10,16 @@ import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.plan.KeyRange;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.StoreStep;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +124,42 @@ class KeyColumnsTest {
         }
 
         fixture.assertVersionsFrom(fixture.model.apply(edit));
+    }
+
+    @Test
+    void aRunOfFewFilesWithManyKeysIsNotRewrittenWithTheSmallOnes() {
+        byte[] line = ("{\"add\":{\"path\":\"packed\",\"size\":1,\"keys\":{\"shipment\":"
+                        + Arrays.toString(IntStream.range(0, 900_000).toArray()) + "}}}")
+                .getBytes(UTF_8);
+        fixture.table().commitLines(line, line.length, CommitOptions.NONE);
+        fixture.model.apply(new Model.Edit(Map.of(), Set.of()));
+        RunRef packed = fixture.table().log().current().files().refs().get(0);
+
+        fixture.commitRandom(60);
+        fixture.settle();
+
+        assertThat(fixture.table().log().current().files().refs())
+                .contains(packed)
+                .hasSizeLessThan(8);
+    }
+
+    @Test
+    void aFollowerOfARemoteStoreFetchesKeysBeforeAPlanAsks() {
+        try (Cluster cluster = new Cluster(TABLE)) {
+            Cluster.Node sequencer = cluster.start("sequencer");
+            sequencer.append(12);
+            sequencer.table().checkpoint(true);
+            Cluster.Node follower = cluster.startFarAway("follower");
+            follower.version();
+            while (follower.ledger.warmDue()) {
+                assertThat(follower.ledger.resources().disk().heldBytes()).isPositive();
+            }
+
+            List<StoreStep> steps = follower.store.recordSteps();
+            follower.assertCurrent();
+
+            assertThat(steps).noneMatch(step -> step.name().contains("runs/"));
+        }
     }
 
     private void setKeyColumns(String... names) {
