@@ -352,8 +352,8 @@ public final class Compactor {
     }
 
     private Rewrite merge(List<LiveRun> inputs, long bornSlot, Cores.Priority priority) {
-        long rows = inputs.stream().mapToLong(LiveRun::liveWeight).sum();
-        if (rows > LARGE_ROWS) {
+        long rows = inputs.stream().mapToLong(LiveRun::liveRows).sum();
+        if (inputs.stream().mapToLong(LiveRun::liveWeight).sum() > LARGE_ROWS) {
             CompactionJob.Input job = new CompactionJob.Input(inputs);
             RunRef output = board.run(
                     CompactionJob.KIND,
