@@ -71,6 +71,7 @@ public final class Translation implements OldFormats {
                         upkeep.repairedSlot(),
                         upkeep.damaged(),
                         List.of(),
+                        List.of(),
                         null));
     }
 

@@ -255,6 +255,10 @@ public sealed interface Entry {
     @Tag("unpin")
     record Unpinned(@Tag("i") String id) implements Entry {}
 
+    /** From here on, these are all the columns that are indexed without being declared. */
+    @Tag("adopt")
+    record ColumnsAdopted(@Tag("c") List<AdoptedColumn> columns) implements Entry {}
+
     /**
      * The commit that follows in this slot is {@code version}, and the table has no earlier one. Only a log that no
      * catalog record names yet takes this.

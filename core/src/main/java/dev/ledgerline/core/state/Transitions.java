@@ -142,6 +142,8 @@ public final class Transitions {
                             .withUpkeep(noted.upkeep().converged());
         } else if (entry instanceof Entry.CleanupAnnounced announced) {
             return state.withUpkeep(upkeep.announced(announced.cleanup()));
+        } else if (entry instanceof Entry.ColumnsAdopted adopted) {
+            return state.withUpkeep(upkeep.adopting(adopted.columns()));
         } else if (entry instanceof Entry.Pinned pin) {
             return state.withUpkeep(upkeep.withPins(plus(upkeep.pins(), List.of(pin))));
         } else if (entry instanceof Entry.Unpinned released) {

@@ -1,11 +1,13 @@
 package dev.ledgerline.core.state;
 
 import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.log.AdoptedColumn;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.RunId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param repairedSlot the slot of the last {@link Entry.Repaired}, or -1
  * @param damaged objects that no replay should use
  * @param pins the versions that are being copied
+ * @param adopted the columns that are indexed because plans use them
  * @param divergedSlot after which this process's layout is not the log's, having avoided damage; null in every root
  */
 public record Upkeep(
@@ -28,8 +31,13 @@ public record Upkeep(
         @Tag("r") long repairedSlot,
         @Tag("d") List<RunId> damaged,
         @Tag("p") List<Entry.Pinned> pins,
+        @Tag("a") List<AdoptedColumn> adopted,
         @Tag("y") @Nullable Long divergedSlot) {
-    static final Upkeep NONE = new Upkeep(0, 0, Cleanup.NONE, 0, -1, List.of(), List.of(), null);
+    static final Upkeep NONE = new Upkeep(0, 0, Cleanup.NONE, 0, -1, List.of(), List.of(), List.of(), null);
+
+    public Upkeep {
+        adopted = Objects.requireNonNullElse(adopted, List.of());
+    }
 
     public boolean hasDiverged() {
         return divergedSlot != null;
@@ -38,7 +46,8 @@ public record Upkeep(
     public Upkeep checkpointed(long version, long slot) {
         return slot < checkpointSlot
                 ? this
-                : new Upkeep(version, slot, cleanup, vacuumedVersion, repairedSlot, damaged, pins, divergedSlot);
+                : new Upkeep(
+                        version, slot, cleanup, vacuumedVersion, repairedSlot, damaged, pins, adopted, divergedSlot);
     }
 
     public Upkeep divergedAt(long slot) {
@@ -49,12 +58,41 @@ public record Upkeep(
         List<RunId> all =
                 Stream.concat(damaged.stream(), more.stream()).distinct().toList();
         return new Upkeep(
-                checkpointVersion, checkpointSlot, cleanup, vacuumedVersion, repairedSlot, all, pins, divergedSlot);
+                checkpointVersion,
+                checkpointSlot,
+                cleanup,
+                vacuumedVersion,
+                repairedSlot,
+                all,
+                pins,
+                adopted,
+                divergedSlot);
     }
 
     Upkeep withPins(List<Entry.Pinned> next) {
         return new Upkeep(
-                checkpointVersion, checkpointSlot, cleanup, vacuumedVersion, repairedSlot, damaged, next, divergedSlot);
+                checkpointVersion,
+                checkpointSlot,
+                cleanup,
+                vacuumedVersion,
+                repairedSlot,
+                damaged,
+                next,
+                adopted,
+                divergedSlot);
+    }
+
+    Upkeep adopting(List<AdoptedColumn> next) {
+        return new Upkeep(
+                checkpointVersion,
+                checkpointSlot,
+                cleanup,
+                vacuumedVersion,
+                repairedSlot,
+                damaged,
+                pins,
+                next,
+                divergedSlot);
     }
 
     Upkeep converged() {
@@ -63,27 +101,51 @@ public record Upkeep(
 
     Upkeep forNewTable(long slot) {
         Cleanup unthinned = new Cleanup(cleanup.horizonSlot(), cleanup.floorSlot(), cleanup.floorVersion(), 0);
-        return new Upkeep(0, slot, unthinned, 0, repairedSlot, damaged, pins, divergedSlot);
+        return new Upkeep(0, slot, unthinned, 0, repairedSlot, damaged, pins, adopted, divergedSlot);
     }
 
     public Upkeep announced(Cleanup next) {
         return new Upkeep(
-                checkpointVersion, checkpointSlot, next, vacuumedVersion, repairedSlot, damaged, pins, divergedSlot);
+                checkpointVersion,
+                checkpointSlot,
+                next,
+                vacuumedVersion,
+                repairedSlot,
+                damaged,
+                pins,
+                adopted,
+                divergedSlot);
     }
 
     Upkeep vacuumed(long version) {
         long oldest = Math.max(vacuumedVersion, version);
         return new Upkeep(
-                checkpointVersion, checkpointSlot, cleanup, oldest, repairedSlot, damaged, pins, divergedSlot);
+                checkpointVersion, checkpointSlot, cleanup, oldest, repairedSlot, damaged, pins, adopted, divergedSlot);
     }
 
     Upkeep repaired(long slot) {
         return new Upkeep(
-                checkpointVersion, checkpointSlot, cleanup, vacuumedVersion, slot, damaged, pins, divergedSlot);
+                checkpointVersion,
+                checkpointSlot,
+                cleanup,
+                vacuumedVersion,
+                slot,
+                damaged,
+                pins,
+                adopted,
+                divergedSlot);
     }
 
     private Upkeep withDivergedSlot(@Nullable Long slot) {
         return new Upkeep(
-                checkpointVersion, checkpointSlot, cleanup, vacuumedVersion, repairedSlot, damaged, pins, slot);
+                checkpointVersion,
+                checkpointSlot,
+                cleanup,
+                vacuumedVersion,
+                repairedSlot,
+                damaged,
+                pins,
+                adopted,
+                slot);
     }
 }
