@@ -237,8 +237,10 @@ class BadRequestsTest {
     private static List<Path> stored() throws IOException {
         try (Stream<Path> files = Files.walk(Path.of(served.config().store()).getParent())) {
             return files.filter(Files::isRegularFile)
-                    // The ballast and the look at the store's clock are written in the background, whatever is asked.
+                    // The ballast, milestones and the look at the store's clock are written in the background, whatever
+                    // is asked.
                     .filter(file -> !file.toString().contains("store/.ledgerline-"))
+                    .filter(file -> !file.toString().contains("/0-reached"))
                     .sorted()
                     .toList();
         }

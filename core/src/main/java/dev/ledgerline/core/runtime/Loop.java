@@ -38,8 +38,8 @@ final class Loop {
         this.job = job;
     }
 
-    boolean hasMore() {
-        return next.get() < count;
+    int untaken() {
+        return Math.max(0, count - next.get());
     }
 
     /** Takes and runs one index, and says whether more are left. */

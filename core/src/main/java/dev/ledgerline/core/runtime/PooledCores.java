@@ -30,6 +30,9 @@ final class PooledCores implements Cores {
 
     private static final int BACKGROUND_QUEUE_JOBS = 4096;
 
+    /** An urgent loop gets helpers only after this, since waking them would cost more than it saves. */
+    private static final long ALONE_NANOS = 1_000_000;
+
     /** Those who have the turns may be waiting for a slow disk rather than computing. */
     private static final Duration LONGEST_WAIT_FOR_TURN = Duration.ofMillis(100);
 
@@ -114,7 +117,15 @@ final class PooledCores implements Cores {
                 addHelper(priority, effort, waiting);
             }
         });
-        for (int helper = 1; helper < Math.min(count, count()); helper++) {
+        int threadsWanted = count();
+        if (priority == Priority.URGENT) {
+            long deadline = System.nanoTime() + ALONE_NANOS;
+            while (loop.step() && System.nanoTime() - deadline < 0) {
+                // Most such loops end here.
+            }
+            threadsWanted = 1 + turns.freeForCheapWork();
+        }
+        for (int helper = 1; helper < Math.min(loop.untaken(), threadsWanted); helper++) {
             addHelper(priority, effort, loop);
         }
         loop.complete(Platform.system());
@@ -126,7 +137,7 @@ final class PooledCores implements Cores {
 
     /** Goes back into the queue whenever another job waits, so that a long loop delays it by one index at most. */
     private void help(Priority priority, Effort effort, Loop loop) {
-        while (loop.hasMore()) {
+        while (loop.untaken() > 0) {
             turns.pace();
             if (loop.step() && (queue.hasWaiting() || !threads.contains(Thread.currentThread()))) {
                 addHelper(priority, effort, loop);

@@ -107,6 +107,10 @@ public final class Turns {
         }
     }
 
+    int freeForCheapWork() {
+        return cheapTurns.availablePermits();
+    }
+
     synchronized int waiting() {
         return waiting.size() + cheapTurns.getQueueLength();
     }
