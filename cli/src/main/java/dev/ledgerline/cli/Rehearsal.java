@@ -34,6 +34,7 @@ public final class Rehearsal {
             Main.run("changes", "t", at, "--from", "0");
             Main.run("coordinator", "--help");
             Main.run("--help");
+            S3Rehearsal.run(folder.resolve("s3"));
         } finally {
             Folders.delete(folder);
         }

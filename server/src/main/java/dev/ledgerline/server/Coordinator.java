@@ -4,7 +4,6 @@ import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Sizes;
-import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Maintenance;
 import dev.ledgerline.server.admission.Admission;
@@ -75,13 +74,17 @@ public final class Coordinator implements AutoCloseable {
 
         long coreBytes = config.heapBytes() - Admission.reservedBytes(config.heapBytes());
         Resources resources = own(Resources.open(coreBytes, config.localDir(), config.spillCapBytes()));
-        Store store = Stores.openChecked(config.store(), resources);
-        ledger = own(new Ledger(store, resources, own(new HttpPeers(url, tokens, tls, admission.threads()))));
+        ledger = Stores.openChecked(config.store(), resources, store -> {
+            Ledger opened =
+                    own(new Ledger(store, resources, own(new HttpPeers(url, tokens, tls, admission.threads()))));
+            opened.beginLoading();
+            return opened;
+        });
 
         watch = own(new VersionWatch(ledger, admission.reads()));
 
         Vitals vitals = new Vitals(resources, admission, listener::connections);
-        Monitor monitor = new Monitor(requests, vitals, ledger, url, store.location());
+        Monitor monitor = new Monitor(requests, vitals, ledger, url, ledger.location());
         routes = Stream.of(
                         Api.routes(ledger, resources, admission, watch),
                         new PeerRoutes(ledger, admission.peers(), admission.followers()).routes(),
@@ -105,7 +108,7 @@ public final class Coordinator implements AutoCloseable {
         if (tokens != null) {
             ticker.every(Duration.ofSeconds(1), tokens::reload);
         }
-        LOG.info("Serving {} at {} with {} of heap", store.location(), url, Sizes.describe(config.heapBytes()));
+        LOG.info("Serving {} at {} with {} of heap", ledger.location(), url, Sizes.describe(config.heapBytes()));
         if (!address.isLoopback() && tls == null) {
             LOG.warn("Tokens cross the network in the clear. Give --tls-cert and --tls-key unless it is private.");
         }

@@ -3,6 +3,7 @@ package dev.ledgerline.core.cache;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.DirectoryStore;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.CheckedStore;
 import dev.ledgerline.core.store.ScheduledStore;
 import dev.ledgerline.core.store.Store;
@@ -10,6 +11,9 @@ import dev.ledgerline.core.store.StoreCheck;
 import dev.ledgerline.core.store.StoreProvider;
 import java.nio.file.Path;
 import java.util.ServiceLoader;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 
 /** Opens a store by its location: a directory, or {@code s3://bucket/prefix}. A store needs no closing. */
 public final class Stores {
@@ -33,9 +37,18 @@ public final class Stores {
      * full one, is checked once it does.
      */
     public static Store openChecked(String location, Resources resources) {
+        return openChecked(location, resources, Function.identity());
+    }
+
+    /** The same, and hands the store to {@code meanwhile} while it is being checked. Writes wait for the check. */
+    public static <T> T openChecked(String location, Resources resources, Function<Store, T> meanwhile) {
         CheckedStore store = checked(find(location), resources);
-        store.checkIfWritable();
-        return cached(store, resources);
+        Future<Object> check = resources.cores().submitBlocking(Executors.callable(store::checkIfWritable));
+        try {
+            return meanwhile.apply(cached(store, resources));
+        } finally {
+            Cores.await(check);
+        }
     }
 
     /**

@@ -2,13 +2,14 @@ package dev.ledgerline.core.store;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.SideBySide;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 
@@ -54,13 +55,17 @@ public final class StoreCheck {
     }
 
     private void run() {
-        List<String> names = new ArrayList<>();
+        List<String> names = new CopyOnWriteArrayList<>();
         try {
-            createInTurn(newName(names));
-            // Each create in a directory waits for the disk, and the kernel decides the race.
-            int races = store.isRemote() ? MOST_RACES : 1;
-            long startNanos = platform.nanoTime();
-            for (int race = 0; race < races && platform.nanoTime() - startNanos < RACING_TIME.toNanos(); race++) {
+            String first = newName(names);
+            require(store.read(first) == null, "it returned an object that was never written");
+            require(create(first, 1), "it refused to create a new object");
+            require(!create(first, 2), "it created the same object twice");
+            if (store.isRemote()) {
+                SideBySide.run(platform, List.of(() -> requireKept(first), () -> raceForAWhile(names)));
+            } else {
+                requireKept(first);
+                // Each create in a directory waits for the disk, and the kernel decides the race.
                 race(newName(names));
             }
         } catch (RuntimeException failure) {
@@ -76,10 +81,14 @@ public final class StoreCheck {
         return name;
     }
 
-    private void createInTurn(String name) {
-        require(store.read(name) == null, "it returned an object that was never written");
-        require(create(name, 1), "it refused to create a new object");
-        require(!create(name, 2), "it created the same object twice");
+    private void raceForAWhile(List<String> names) {
+        long startNanos = platform.nanoTime();
+        for (int race = 0; race < MOST_RACES && platform.nanoTime() - startNanos < RACING_TIME.toNanos(); race++) {
+            race(newName(names));
+        }
+    }
+
+    private void requireKept(String name) {
         if (store.isRemote()) {
             require(
                     !store.create(name, ByteBuffer.allocate(Store.ONE_WRITE_BYTES + 1)),

@@ -369,6 +369,18 @@ public final class Ledger implements AutoCloseable {
     }
 
     /** Closes the tables that no longer fit, or opens those that others have created. */
+    /** Begins to read a remote store's first tables, which takes a dozen requests in turn. Returns at once. */
+    public void beginLoading() {
+        if (root.isRemote()) {
+            resources.platform().start(finder::loadFirst);
+        }
+    }
+
+    /** Of the store. */
+    public String location() {
+        return root.location();
+    }
+
     void discover() {
         tables.fit();
         finder.discover();

@@ -163,6 +163,16 @@ final class TableFinder {
         }
     }
 
+    /** Opens and reads a few tables. Whoever needs one of them hears what is wrong with it. */
+    void loadFirst() {
+        try {
+            List<String> names = openSome(candidates().limit(READ_AT_ONCE), tables.spareCount());
+            resources.cores().forEachBlocking(names.size(), i -> summarize(names.get(i)));
+        } catch (LedgerlineException e) {
+            LOG.debug("The tables are read later: {}", e.detail());
+        }
+    }
+
     /** Opens the tables that others have created, as far as there is room, if it is time to look. */
     void discover() {
         long now = resources.platform().nanoTime();
