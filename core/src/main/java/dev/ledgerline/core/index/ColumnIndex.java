@@ -1,64 +1,139 @@
 package dev.ledgerline.core.index;
 
-import dev.ledgerline.core.disk.CacheFile;
-import dev.ledgerline.core.interval.PackedLongs;
-import dev.ledgerline.core.interval.Stem;
-import java.nio.ByteBuffer;
+import dev.ledgerline.core.cache.BlockCache;
+import dev.ledgerline.core.cache.CachedObject;
+import dev.ledgerline.core.interval.FacetStreams;
+import dev.ledgerline.core.interval.Filter;
+import dev.ledgerline.core.interval.Sieve;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
-/** An index file and its root page. Immutable; search it with an {@link IndexReader}. */
+/** An open index of one run and column. Search it with an {@link IndexReader}. Thread-safe; there is nothing to close. */
 public final class ColumnIndex {
-    final IndexKey key;
-    final CacheFile file;
-    final Stem stem;
-    final int seal;
-    final Page root;
-    final @Nullable RepeatedPages repeated;
+    /** The most entries that a leaf holds. */
+    public static final int LEAF_ROWS = Leaf.MOST_ENTRIES;
 
-    private ColumnIndex(IndexKey key, Stem stem, CacheFile file, long cacheBytes) {
-        this.key = key;
-        this.file = file;
-        this.stem = stem;
-        this.seal = sealOf(key);
-        this.repeated = RepeatedPages.suit(file.size(), cacheBytes) ? new RepeatedPages() : null;
-        this.root = new Page(key.streams().newIntervals());
+    final IndexHead head;
+    private final RunId run;
+    private final FacetStreams column;
+    private final Store store;
+    private volatile boolean damaged;
+
+    ColumnIndex(RunRef run, FacetStreams column, Store store, byte[] head) {
+        this.head = IndexHead.read(head, run, column, store);
+        this.run = run.id();
+        this.column = column;
+        this.store = store;
     }
 
-    /** Part of every checksum, so that one index's pages never pass for another's. */
-    static int sealOf(IndexKey key) {
-        return key.fileName().hashCode();
+    /** The names of the index's other objects start with this and a dash. */
+    public static String headName(RunId run, FacetStreams column) {
+        return run.objectName("index-" + column);
     }
 
-    /** Null, with the file deleted, if it is cut short or damaged. */
-    static @Nullable ColumnIndex open(IndexKey key, Stem stem, CacheFile file, long cacheBytes) {
-        ColumnIndex index = new ColumnIndex(key, stem, file, cacheBytes);
-        if (index.readRoot()) {
-            return index;
+    /**
+     * Reads the head, with one request. Null if there is none.
+     *
+     * @throws CorruptException if it is damaged, or another index's
+     */
+    public static @Nullable ColumnIndex open(RunRef run, FacetStreams column, Store store) {
+        byte[] head = store.read(headName(run.id(), column));
+        return head == null ? null : new ColumnIndex(run, column, store, head);
+    }
+
+    public FacetStreams column() {
+        return column;
+    }
+
+    /** False if a file that the index leaves out may pass. */
+    public boolean canAnswer(Sieve sieve) {
+        return head.omitted.size() == 0 || head.omitted.select(sieve, new int[1]) == 0;
+    }
+
+    /** Whether the term is on a partition column whose values the leaves hold. */
+    public boolean holdsValuesFor(Filter term) {
+        return partitionColumnOf(term) >= 0;
+    }
+
+    /** Null unless it is such a term. */
+    public @Nullable PartitionTest testFor(Filter term) {
+        int i = partitionColumnOf(term);
+        return i < 0 ? null : new PartitionTest(i, head.partitions.get(i).idsThatPass(term));
+    }
+
+    private int partitionColumnOf(Filter term) {
+        for (int i = 0; i < head.partitions.size(); i++) {
+            if (head.partitions.get(i).canJudge(term)) {
+                return i;
+            }
         }
-        file.delete();
-        return null;
+        return -1;
     }
 
-    private boolean readRoot() {
-        long rootEnd = file.size() - Long.BYTES;
-        ByteBuffer footer = ByteBuffer.allocate(Long.BYTES);
-        if (!file.read(rootEnd, footer.array(), 0, Long.BYTES)) {
-            return false;
-        }
-        long address = footer.getLong();
-        int length = Page.lengthOf(address);
-        if (Page.offsetOf(address) + length != rootEnd) {
-            return false;
-        }
-        ByteBuffer bytes = ByteBuffer.allocate(length + PackedLongs.SLACK_BYTES);
-        return file.read(Page.offsetOf(address), bytes.array(), 0, length) && root.readFrom(bytes, 0, address, seal);
+    /** The most leaves that lie under one of the pages that the root lists. */
+    public int leavesPerRootEntry() {
+        return head.hasBranches ? TreeWriter.MOST_LEAVES_OF_BRANCH : 1;
     }
 
-    long retainedBytes() {
-        return 128
-                + (repeated == null ? 0 : RepeatedPages.MOST_BYTES)
-                + stem.length()
-                + root.targets.length * (long) Long.BYTES
-                + root.intervals.retainedBytes();
+    /** Adds the places of those pages that may cost a request, for {@link CachedObject#fetchAll}. */
+    public void locate(Pages pages, List<CachedObject.Range> ranges) {
+        for (int i = 0; i < pages.count(); i++) {
+            head.pieces.locate(pages.addresses[i], ranges);
+        }
+    }
+
+    /** Whether a search has found a piece missing or damaged. It then did without the index. */
+    public boolean isDamaged() {
+        return damaged;
+    }
+
+    void noteDamage(CorruptException damage) {
+        if (!damaged) {
+            damaged = true;
+            LoggerFactory.getLogger(ColumnIndex.class)
+                    .warn("Plans do without the index {}, which is missing or damaged", damage.objectName());
+        }
+    }
+
+    /** Whether no search costs a request. */
+    public boolean isLocal() {
+        return head.pieces.areLocal();
+    }
+
+    /** Copies the pieces from a remote store to the local disk, as files of the run. Returns false if it lacks the room. */
+    public boolean keepLocally() {
+        return head.pieces.keepLocally(run.toString());
+    }
+
+    /** Reads every page from the store, and throws {@link CorruptException} unless it is as it was written. */
+    public void verify() {
+        head.pieces.names().forEach(store instanceof BlockCache blocks ? blocks::forgetBlocks : store::distrust);
+        new IndexReader(true).readAll(this);
+    }
+
+    /** The head comes first. */
+    public List<String> objectNames() {
+        return Stream.concat(Stream.of(headName(run, column)), head.pieces.names().stream())
+                .toList();
+    }
+
+    /** Deletes the head first, so that no head names a missing piece. */
+    public void delete() {
+        store.delete(List.of(headName(run, column)));
+        store.delete(head.pieces.names());
+    }
+
+    public long storedBytes() {
+        return head.storedBytes + head.pieces.storedBytes();
+    }
+
+    public long retainedBytes() {
+        return 512 + head.retainedBytes();
     }
 }

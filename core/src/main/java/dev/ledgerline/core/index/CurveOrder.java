@@ -2,7 +2,6 @@ package dev.ledgerline.core.index;
 
 import dev.ledgerline.core.interval.Intervals;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * Orders intervals so that neighbours have both a similar low and a similar high end: along a Z-order curve over the
@@ -15,16 +14,11 @@ import java.util.BitSet;
  * cache, and no more finely than pages can show. For one thread.
  */
 final class CurveOrder {
-    /** A curve position and a place in the order. */
-    static final int BYTES_PER_INTERVAL = 2 * Integer.BYTES;
-
     private static final int NUMBER_BITS = 20;
     static final int MOST_INTERVALS = 1 << NUMBER_BITS;
 
     /** The end of a position, which shares an {@code int} with the interval's number. */
     private static final int FINE_BITS = Integer.SIZE - NUMBER_BITS;
-
-    private static final int SLICE = 128 * Ranks.STRIP;
 
     /** First the positions by number, and in the end the order. */
     private final int[] positions;
@@ -50,21 +44,12 @@ final class CurveOrder {
         return positions.length;
     }
 
-    /**
-     * Returns an array that starts with the numbers of the intervals that are not left out, of which there is at least
-     * one. It is valid until the next call.
-     */
-    int[] sort(Intervals intervals, BitSet leftOut, Runnable betweenSlices) {
+    /** Returns an array that starts with the numbers of the intervals, one or more. It is valid until the next call. */
+    int[] sort(Intervals intervals) {
         int count = intervals.size();
-        Ranks ranks = new Ranks(intervals, leftOut);
-        for (int from = 0; from < count; from += Ranks.STRIP) {
-            place(ranks, from, Math.min(Ranks.STRIP, count - from));
-            if (from % SLICE == 0) {
-                betweenSlices.run();
-            }
-        }
+        Ranks ranks = new Ranks(intervals, Ranks.samplesOf(count));
+        inStrips(count, (from, to) -> place(ranks, intervals, from, to - from));
         int regions = regionsOf(count);
-        leftOut.stream().forEach(number -> positions[number] = regions << FINE_BITS);
         Arrays.fill(regionEnds, 0, regions + 1, 0);
         inStrips(count, this::countRegions);
         accumulate(regionEnds, regions + 1, 0);
@@ -88,15 +73,15 @@ final class CurveOrder {
         }
     }
 
-    private void place(Ranks ranks, int from, int count) {
-        ranks.rank(from, count, lowRanks, highRanks);
+    private void place(Ranks ranks, Intervals intervals, int from, int count) {
+        ranks.rank(intervals, from, count, lowRanks, highRanks);
         for (int i = 0; i < count; i++) {
             lowRanks[i] = position(lowRanks[i], highRanks[i]);
         }
         System.arraycopy(lowRanks, 0, positions, from, count);
     }
 
-    private static int position(int lowRank, int highRank) {
+    static int position(int lowRank, int highRank) {
         return spread(lowRank) << 1 | spread(highRank);
     }
 
@@ -122,7 +107,7 @@ final class CurveOrder {
 
     /** Narrow intervals lie on a diagonal, so it takes two bits of position to halve them. */
     private void orderRegion(int from, int to) {
-        int halvings = Integer.SIZE - Integer.numberOfLeadingZeros((to - from) / (Page.MOST_ENTRIES / 2));
+        int halvings = Integer.SIZE - Integer.numberOfLeadingZeros((to - from) / (Leaf.MOST_ENTRIES / 16));
         int bits = Math.min(FINE_BITS, 2 * halvings);
         int shift = FINE_BITS - bits;
         Arrays.fill(fineEnds, 0, 1 << bits, 0);

@@ -1,94 +1,97 @@
 package dev.ledgerline.core.index;
 
-import dev.ledgerline.core.interval.FacetReader;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.interval.FacetStreams;
-import dev.ledgerline.core.interval.Intervals;
-import dev.ledgerline.core.interval.Stem;
-import dev.ledgerline.core.run.Part;
+import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.Run;
-import java.util.BitSet;
+import dev.ledgerline.core.store.Store;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** Feeds a section's intervals to an index file, as many at a time as the memory holds. For one thread. */
-final class IndexBuilder {
-    private static final int PARTS_AHEAD = 4;
+/** Builds and stores the index of one run and column, on the caller's thread. */
+public final class IndexBuilder {
+    /** A block's vectors, the sample, the shapes and the buffers of a large run. */
+    private static final long MOST_FIXED_BYTES = 2 << 20;
 
-    private final Section section;
-    private final FacetStreams streams;
-    private final Stem stem;
-    private final BatchWriter writer;
-    private final Runnable betweenSlices;
-    private final FacetReader reader;
-    private final int[] chosen = new int[FacetReader.MOST_BLOCK_ROWS];
-    private final Intervals batch;
-    private final Workspace.Batch room;
+    private static final long LEAST_FIXED_BYTES = 256 << 10;
+    private static final int USUAL_BYTES_PER_ROW = 192;
+    private static final long LEAST_SORTING_BYTES = 1 << 20;
 
-    /** The batch's rows that have no interval. They keep their places, so that a place gives the row. */
-    private final BitSet absent = new BitSet();
+    /** With more, sorting misses the processor's caches too often. */
+    private static final long MOST_SORTING_BYTES = 22 << 20;
 
-    private int batchFirstRow;
+    /** A step is a chunk of records or a branch. */
+    private static final int STEPS_PER_SLICE = 32;
 
-    IndexBuilder(Section section, IndexKey key, BatchWriter writer, Workspace.Batch room, Runnable betweenSlices) {
-        this.section = section;
-        this.streams = key.streams();
-        this.stem = Stem.of(streams, section.run());
-        this.writer = writer;
-        this.betweenSlices = betweenSlices;
-        this.batch = room.intervals();
-        this.room = room;
-        this.reader = room.reader();
+    private IndexBuilder() {}
+
+    /** The least memory in which a run of so many rows can be indexed. */
+    public static long leastBytes(int rows) {
+        return fixedBytes(rows) + Math.min(LEAST_SORTING_BYTES, sortingBytes(rows));
     }
 
-    /** Returns false if the disk had no room. */
-    boolean build() {
-        Run run = section.run();
-        int lastPart = run.partOf(section.endRow() - 1);
-        int firstPart = run.partOf(section.firstRow());
-        int announced = firstPart;
-        for (int number = firstPart; number <= lastPart && !writer.hasFailed(); number++) {
-            while (announced <= Math.min(lastPart, number + PARTS_AHEAD)) {
-                streams.prefetch(run.part(announced++));
-            }
-            Part part = run.part(number);
-            for (int block = 0; block < part.blockCount(); block++) {
-                addBlock(part, block);
-            }
-            betweenSlices.run();
-        }
-        writeBatch();
-        return writer.finish();
+    /** More would not make it faster. */
+    public static long usefulBytes(int rows) {
+        return fixedBytes(rows) + sortingBytes(rows);
     }
 
-    private void addBlock(Part part, int block) {
-        int firstRow = part.blockFirstRow(block);
-        int from = Math.max(0, section.firstRow() - firstRow);
-        int to = Math.min(part.blockRows(block), section.endRow() - firstRow);
-        if (to <= from) {
-            return;
-        }
-        for (int row = from; row < to; row++) {
-            chosen[row - from] = row;
-        }
-        int present = reader.keepPresent(streams, part, block, chosen, to - from);
-        Intervals intervals = reader.read(streams, part, block);
-        stem.cutFrom(intervals);
-        if (!room.fits(intervals, from, to)) {
-            writeBatch();
-        }
-        if (batch.size() == 0) {
-            batchFirstRow = firstRow + from;
-        }
-        if (present < to - from) {
-            absent.set(batch.size(), batch.size() + to - from);
-            for (int i = 0; i < present; i++) {
-                absent.clear(batch.size() + chosen[i] - from);
-            }
-        }
-        batch.addRange(intervals, from, to);
+    private static long fixedBytes(int rows) {
+        return Math.min(MOST_FIXED_BYTES, LEAST_FIXED_BYTES + 32L * rows);
     }
 
-    private void writeBatch() {
-        int firstRow = batchFirstRow;
-        writer.writeBatch(absent, number -> firstRow + number);
-        absent.clear();
+    private static long sortingBytes(int rows) {
+        return Math.min(MOST_SORTING_BYTES, LEAST_FIXED_BYTES + (long) USUAL_BYTES_PER_ROW * rows);
+    }
+
+    /**
+     * What does not fit in memory is spilled, at about 70 bytes a row. Of two builders, the first to store its head wins,
+     * and the other returns the winner's index.
+     *
+     * @param memory at least {@link #leastBytes}
+     * @param betweenSlices called every few milliseconds; it may pause the build, or end it by throwing
+     * @throws CorruptException if the run is damaged, or a damaged head has the index's name
+     */
+    public static ColumnIndex build(
+            Run run, FacetStreams column, Store home, Reservation memory, Resources resources, Runnable betweenSlices) {
+        String name = ColumnIndex.headName(run.ref().id(), column);
+        long bytes = Math.max(leastBytes(run.rows()), Math.min(memory.bytes(), usefulBytes(run.rows())));
+        byte[] head;
+        try (PieceWriter pieces =
+                new PieceWriter(home, name, resources.platform().randomLong())) {
+            RunRecords source = new RunRecords(run, column);
+            TreeWriter tree = new TreeWriter(column, pieces);
+            new CurveSorter(
+                            column,
+                            source.partitions.size(),
+                            bytes - fixedBytes(run.rows()),
+                            resources.disk(),
+                            tree,
+                            nowAndThen(betweenSlices))
+                    .sort(source);
+            head = IndexHead.write(run.ref(), column, source, tree, pieces);
+            // Even a create that fails may land later.
+            pieces.keep();
+        }
+        ColumnIndex built = new ColumnIndex(run.ref(), column, home, head);
+        byte[] winner = home.create(name, ByteBuffer.wrap(head)) ? head : home.read(name);
+        if (Arrays.equals(winner, head)) {
+            return built;
+        }
+        home.delete(built.head.pieces.names());
+        if (winner == null) {
+            throw LedgerlineException.busy("Another process stored the index " + name + " and deleted it. Try again.");
+        }
+        return new ColumnIndex(run.ref(), column, home, winner);
+    }
+
+    private static Runnable nowAndThen(Runnable action) {
+        AtomicInteger steps = new AtomicInteger();
+        return () -> {
+            if (steps.getAndIncrement() % STEPS_PER_SLICE == 0) {
+                action.run();
+            }
+        };
     }
 }

@@ -5,14 +5,7 @@ import dev.ledgerline.core.run.RunId;
 
 /** Names an index. Runs never change and their ids are random, so no index can be stale, or another table's. */
 record IndexKey(RunId run, int firstRow, FacetStreams streams) {
-    /** Raise it with any change to the layout or to what an interval means; older files then age out unread. */
-    private static final int FORMAT_VERSION = 4;
-
     static IndexKey of(Section section, FacetStreams streams) {
         return new IndexKey(section.run().ref().id(), section.firstRow(), streams);
-    }
-
-    String fileName() {
-        return "index" + FORMAT_VERSION + "-" + run + "-" + firstRow + "-" + streams;
     }
 }

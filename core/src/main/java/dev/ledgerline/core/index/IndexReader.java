@@ -1,147 +1,136 @@
 package dev.ledgerline.core.index;
 
-import dev.ledgerline.core.interval.FacetStreams;
-import dev.ledgerline.core.interval.PackedLongs;
+import dev.ledgerline.core.interval.PackedIntervals;
 import dev.ledgerline.core.interval.Sieve;
-import java.nio.ByteBuffer;
+import dev.ledgerline.core.run.ByteSource;
+import dev.ledgerline.core.run.PackedNumbers;
+import dev.ledgerline.core.store.CorruptException;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.BitSetUtil;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Searches indexes in two steps, so that a plan can learn the price before it pays. Either step returns null if the
- * file has been evicted or is damaged; it is then deleted, and the caller reads the blocks. For one thread.
+ * Searches indexes in three steps: the root, the branches and the leaves. It holds only buffers, so one serves any number
+ * of indexes. A step that meets damage marks the index, and returns null. For one thread.
  */
 public final class IndexReader {
-    /** Copying this much costs about what one more read does. */
-    private static final int MOST_GAP_BYTES = 4 << 10;
+    private static final int LEAVES_PER_SLICE = 256;
 
-    private static final int MOST_READ_BYTES = 64 << 10;
-    /** Up to this many rows are sorted; more are put in order by setting their bits. */
-    private static final int MOST_SORTED_ROWS = 1024;
+    final PageReader pages;
+    final Leaf leaf = new Leaf();
 
-    private final Map<Boolean, Page> pagesByKeyForm = new HashMap<>();
-    private final int[] passedBranches = new int[Page.MOST_ENTRIES];
-    private final int[] passed = new int[Page.MOST_ENTRIES];
-    private final int[] rows = new int[MOST_SORTED_ROWS];
-    private ByteBuffer buffer = ByteBuffer.allocate(0);
-    private long bufferStart;
+    private final PackedIntervals longKeys = PackedIntervals.create(false);
+    private final PackedIntervals byteKeys = PackedIntervals.create(true);
+    private final ByteSource held = new ByteSource();
+    private int[] passed = new int[TreeWriter.MOST_LEAVES_OF_BRANCH];
 
-    public @Nullable Leaves findLeaves(ColumnIndex index, Sieve ofWholeKeys) {
-        Sieve sieve = index.stem.cutFrom(ofWholeKeys);
-        Leaves leaves = new Leaves(index);
-        Page branch = pageFor(index.key.streams());
-        int branches = sieve.select(index.root.intervals, passedBranches);
-        for (int i = 0; i < branches; i++) {
-            long address = index.root.targets[passedBranches[i]];
-            if (!readPage(index, address, branch)) {
-                return null;
-            }
-            Sieve narrowed = sieve.within(index.root.intervals, passedBranches[i]);
-            int count = narrowed.select(branch.intervals, passed);
-            for (int j = 0; j < count; j++) {
-                leaves.add(branch.targets[passed[j]], narrowed.within(branch.intervals, passed[j]));
-            }
-        }
-        return leaves;
+    public IndexReader() {
+        this(false);
     }
 
-    /** The rows that pass, numbered as in the run. */
-    public @Nullable RoaringBitmap readRows(Leaves leaves, Section section) {
-        ColumnIndex index = leaves.index;
-        Page leaf = pageFor(index.key.streams());
-        long[] bits = null;
-        int found = 0;
-        for (int i = 0, fetched = 0; i < leaves.count(); i++) {
-            if (i == fetched) {
-                fetched = endOfNeighbours(leaves, i);
-                if (!fetch(index, true, leaves.addresses[i], leaves.addresses[fetched - 1])) {
-                    return null;
+    IndexReader(boolean fromStore) {
+        pages = new PageReader(fromStore);
+    }
+
+    /** The pages under the root in which a file may pass. Reads nothing. */
+    public Pages searchRoot(ColumnIndex index, Sieve sieve) {
+        PackedIntervals hulls = index.head.rootHulls;
+        passed = passed.length < hulls.size() ? new int[hulls.size()] : passed;
+        Pages found = new Pages();
+        for (int i = 0, count = hulls.select(sieve, passed); i < count; i++) {
+            found.add(index.head.rootAddresses.get(passed[i]), hulls.within(passed[i], sieve));
+        }
+        return found;
+    }
+
+    /** The leaves under what {@link #searchRoot} found, in which a file may pass. It may stop once it has over {@code most}. */
+    public @Nullable Pages findLeaves(ColumnIndex index, Pages underRoot, long most) {
+        if (!index.head.hasBranches) {
+            return underRoot;
+        }
+        Pages leaves = new Pages();
+        try {
+            for (int from = 0, to; from < underRoot.count() && leaves.count() <= most; from = to) {
+                to = Math.min(underRoot.count(), 4 * from + 8);
+                pages.read(
+                        index.head.pieces,
+                        underRoot.addresses,
+                        from,
+                        to,
+                        (i, page) ->
+                                searchBranch(page, keysOf(index), underRoot.addresses[i], underRoot.sieves[i], leaves));
+            }
+            return leaves;
+        } catch (CorruptException damage) {
+            index.noteDamage(damage);
+            return null;
+        }
+    }
+
+    private void searchBranch(ByteSource page, PackedIntervals hulls, long address, Sieve sieve, Pages leaves) {
+        PackedNumbers offsets = openBranch(page, hulls);
+        for (int i = 0, count = hulls.select(sieve, passed); i < count; i++) {
+            leaves.add(leafAddress(address, offsets, passed[i]), hulls.within(passed[i], sieve));
+        }
+    }
+
+    /** Returns the offsets of its leaves. */
+    private static PackedNumbers openBranch(ByteSource page, PackedIntervals hulls) {
+        hulls.open(page, page.readCount(TreeWriter.MOST_LEAVES_OF_BRANCH));
+        return PackedNumbers.readFrom(page, hulls.size() + 1);
+    }
+
+    private static long leafAddress(long branch, PackedNumbers offsets, int number) {
+        long offset = offsets.get(number);
+        return Pages.address(Pages.pieceOf(branch), offset, offsets.get(number + 1) - offset);
+    }
+
+    /** The files, dead or alive, that pass in these leaves or have no bounds, and that pass the tests too. */
+    public @Nullable Matches search(
+            ColumnIndex index, Pages leaves, List<PartitionTest> tests, Matches.Room room, Runnable betweenSlices) {
+        Matches matches = new Matches(index, room);
+        PackedIntervals keys = keysOf(index);
+        int columns = index.head.partitions.size();
+        for (byte[] page : index.head.unbounded) {
+            matches.addHeld(leaf, leaf.search(open(page), keys, null, columns, tests), page);
+        }
+        try {
+            pages.read(index.head.pieces, leaves.addresses, 0, leaves.count(), (i, page) -> {
+                if (i % LEAVES_PER_SLICE == LEAVES_PER_SLICE - 1) {
+                    betweenSlices.run();
                 }
+                int start = page.position;
+                int found = leaf.search(page, keys, leaves.sieves[i], columns, tests);
+                matches.add(leaf, found, leaves.addresses[i], page.wrap(page.bytes, start, page.limit));
+            });
+            return matches;
+        } catch (CorruptException damage) {
+            index.noteDamage(damage);
+            return null;
+        }
+    }
+
+    /** A page that is held in an array of its own, with a source's slack. */
+    ByteSource open(byte[] page) {
+        return held.wrap(page, 0, page.length - ByteSource.SLACK_BYTES);
+    }
+
+    void readAll(ColumnIndex index) {
+        IndexHead head = index.head;
+        long[] underRoot = new long[head.rootHulls.size()];
+        head.rootAddresses.unpack(0, underRoot.length, underRoot);
+        PageReader leafPages = new PageReader(true);
+        pages.read(head.pieces, underRoot, 0, underRoot.length, (branch, page) -> {
+            if (head.hasBranches) {
+                PackedNumbers offsets = openBranch(page, keysOf(index));
+                long[] leaves = new long[keysOf(index).size()];
+                Arrays.setAll(leaves, i -> leafAddress(underRoot[branch], offsets, i));
+                leafPages.read(head.pieces, leaves, 0, leaves.length, (i, sound) -> {});
             }
-            int start = (int) (Page.offsetOf(leaves.addresses[i]) - bufferStart);
-            if (!discardUnless(leaf.readIntervalsFrom(buffer, start, leaves.addresses[i], index.seal), index)) {
-                return null;
-            }
-            int count = leaves.sieves[i].select(leaf.intervals, passed);
-            if (count > 0) {
-                leaf.readTargetsFrom(buffer, start);
-            }
-            if (found + count > rows.length) {
-                bits = bits == null ? new long[(section.rows() + Long.SIZE - 1) / Long.SIZE] : bits;
-                setBits(found, section, bits);
-                found = 0;
-            }
-            for (int j = 0; j < count; j++) {
-                rows[found++] = (int) leaf.targets[passed[j]];
-            }
-        }
-        if (bits == null) {
-            Arrays.sort(rows, 0, found);
-            RoaringBitmap few = new RoaringBitmap();
-            few.addN(rows, 0, found);
-            return few;
-        }
-        setBits(found, section, bits);
-        return RoaringBitmap.addOffset(BitSetUtil.bitmapOf(bits), section.firstRow());
+        });
     }
 
-    private void setBits(int count, Section section, long[] bits) {
-        for (int i = 0; i < count; i++) {
-            int bit = rows[i] - section.firstRow();
-            bits[bit >>> 6] |= 1L << bit;
-        }
-    }
-
-    /** The end of the leaves from {@code first} on that are best fetched with one read. */
-    private static int endOfNeighbours(Leaves leaves, int first) {
-        long[] addresses = leaves.addresses;
-        int end = first + 1;
-        while (end < leaves.count()
-                && Page.offsetOf(addresses[end]) - endOf(addresses[end - 1]) <= MOST_GAP_BYTES
-                && endOf(addresses[end]) - Page.offsetOf(addresses[first]) <= MOST_READ_BYTES) {
-            end++;
-        }
-        return end;
-    }
-
-    private static long endOf(long address) {
-        return Page.offsetOf(address) + Page.lengthOf(address);
-    }
-
-    boolean readPage(ColumnIndex index, long address, Page into) {
-        return fetch(index, false, address, address)
-                && discardUnless(into.readFrom(buffer, 0, address, index.seal), index);
-    }
-
-    private boolean fetch(ColumnIndex index, boolean isLeaf, long firstAddress, long lastAddress) {
-        bufferStart = Page.offsetOf(firstAddress);
-        int length = (int) (endOf(lastAddress) - bufferStart);
-        if (buffer.capacity() < length + PackedLongs.SLACK_BYTES) {
-            buffer = ByteBuffer.allocate(2 * length + PackedLongs.SLACK_BYTES);
-        }
-        RepeatedPages repeated = index.repeated;
-        if (repeated != null && repeated.read(isLeaf, bufferStart, buffer.array(), length)) {
-            return true;
-        }
-        boolean whole = index.file.read(bufferStart, buffer.array(), 0, length);
-        if (repeated != null && whole) {
-            repeated.noteRead(isLeaf, bufferStart, buffer.array(), length);
-        }
-        return discardUnless(whole, index);
-    }
-
-    private static boolean discardUnless(boolean sound, ColumnIndex index) {
-        if (!sound) {
-            index.file.delete();
-        }
-        return sound;
-    }
-
-    private Page pageFor(FacetStreams streams) {
-        return pagesByKeyForm.computeIfAbsent(streams.hasByteKeys(), unused -> new Page(streams.newIntervals()));
+    private PackedIntervals keysOf(ColumnIndex index) {
+        return index.column().hasByteKeys() ? byteKeys : longKeys;
     }
 }

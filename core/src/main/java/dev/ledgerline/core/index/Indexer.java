@@ -95,9 +95,9 @@ public final class Indexer implements AutoCloseable {
         List<FacetStreams> wanted = inUse(like);
         String owner = run.ref().id().toString();
         resources.disk().hold("indexing " + owner, Set.of(owner));
-        try (Workspace workspace = new Workspace(resources.memory())) {
+        try {
             for (FacetStreams streams : wanted) {
-                Section.of(run).forEach(section -> build(new Job(section, streams), workspace));
+                build(new Job(Section.whole(run), streams));
             }
         } finally {
             resources.disk().hold("indexing " + owner, Set.of());
@@ -131,33 +131,31 @@ public final class Indexer implements AutoCloseable {
 
     private void startBuilders() {
         while (queue.hireBuilder(mostBuilders())) {
-            scheduleTurn(new Workspace(resources.memory()));
+            scheduleTurn();
         }
     }
 
     /** At the priority of the scans that the index will replace: below it, they could starve their own cure. */
-    private void scheduleTurn(Workspace workspace) {
+    private void scheduleTurn() {
         var unused = resources.cores().submit(Cores.Priority.BULK, () -> {
-            if (takeTurn(workspace)) {
-                scheduleTurn(workspace);
+            if (takeTurn()) {
+                scheduleTurn();
             }
             return Boolean.TRUE;
         });
     }
 
     /** Returns false once this builder has retired. */
-    private boolean takeTurn(Workspace workspace) {
+    private boolean takeTurn() {
         for (int rows = 0; rows < ROWS_PER_TURN; ) {
             Job job = queue.next(mostBuilders());
             if (job == null) {
-                workspace.close();
                 queue.retired();
                 return false;
             }
             try {
-                (isAwaited() ? IoClass.FOREGROUND : IoClass.FILL_AHEAD).run(() -> build(job, workspace));
+                (isAwaited() ? IoClass.FOREGROUND : IoClass.FILL_AHEAD).run(() -> build(job));
             } catch (Error fatal) {
-                workspace.close();
                 queue.builderDied();
                 throw fatal;
             } finally {
@@ -169,10 +167,10 @@ public final class Indexer implements AutoCloseable {
     }
 
     /** An index is never needed, so a failure only costs speed; a plan that meets the same trouble reports it. */
-    private void build(Job job, Workspace workspace) {
+    private void build(Job job) {
         try {
             long bytes = Math.min(MOST_BUILD_BYTES, memoryBytes / mostBuilders());
-            indexes.build(job.section(), job.streams(), workspace, bytes, this::betweenSlices);
+            indexes.build(job.section(), job.streams(), bytes, this::betweenSlices);
         } catch (RuntimeException failure) {
             if (failure instanceof LedgerlineException refusal && refusal.code() == ErrorCode.BUSY) {
                 queue.allowRetry(job);

@@ -1,10 +1,12 @@
 package dev.ledgerline.core.index;
 
-import dev.ledgerline.core.disk.CacheFile;
-import dev.ledgerline.core.disk.LocalFolder;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.interval.FacetStreams;
-import dev.ledgerline.core.interval.Stem;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.memory.Reservation;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,13 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds and builds the indexes on the local disk. Thread-safe. */
 public final class Indexes {
+    private static final String WHAT = "building a column index";
+
     private final Resources resources;
     private final WorkingSet workingSet;
+    private final Store home;
     private final Set<IndexKey> building = ConcurrentHashMap.newKeySet();
 
     public Indexes(Resources resources) {
         this.resources = resources;
         this.workingSet = new WorkingSet(resources.platform(), resources.disk());
+        this.home = new LocalIndexStore(resources.disk(), workingSet::noteUse);
     }
 
     public @Nullable ColumnIndex find(Section section, FacetStreams streams) {
@@ -26,18 +32,28 @@ public final class Indexes {
             return null;
         }
         IndexKey key = IndexKey.of(section, streams);
-        ColumnIndex index = resources.cache().peek(key);
-        if (index != null && !index.file.isGone()) {
-            workingSet.noteUse(index.file);
-            return index;
+        ColumnIndex known = resources.cache().peek(key);
+        if (known != null && !known.isDamaged()) {
+            return known;
         }
-        CacheFile file = resources.disk().findCacheFile(key.fileName());
-        index = file == null ? null : ColumnIndex.open(key, Stem.of(streams, section.run()), file, cacheBytes());
+        ColumnIndex index = open(section.run().ref(), streams);
+        if (index != null && known != null && index.objectNames().equals(known.objectNames())) {
+            index.delete();
+            return null;
+        }
         if (index != null) {
-            workingSet.noteUse(index.file);
             resources.cache().put(key, index, index.retainedBytes());
         }
         return index;
+    }
+
+    private @Nullable ColumnIndex open(RunRef run, FacetStreams streams) {
+        try {
+            return ColumnIndex.open(run, streams, home);
+        } catch (CorruptException damaged) {
+            home.delete(List.of(damaged.objectName()));
+            return null;
+        }
     }
 
     /**
@@ -45,56 +61,25 @@ public final class Indexes {
      *
      * @param betweenSlices called every few milliseconds; it may pause the build, or end it by throwing
      */
-    void build(Section section, FacetStreams streams, Workspace workspace, long mostBytes, Runnable betweenSlices) {
-        if (!section.isWorthIndexing() || find(section, streams) != null || !workingSet.hasRoomFor(section)) {
-            return;
-        }
+    void build(Section section, FacetStreams streams, long mostBytes, Runnable betweenSlices) {
         IndexKey key = IndexKey.of(section, streams);
-        if (building.add(key)) {
-            try {
-                write(section, key, workspace, mostBytes, betweenSlices);
+        if (section.isWorthIndexing()
+                && find(section, streams) == null
+                && workingSet.hasRoomFor(section)
+                && building.add(key)) {
+            try (Reservation memory = reserve(section.rows(), mostBytes)) {
+                IndexBuilder.build(section.run(), streams, home, memory, resources, betweenSlices);
             } finally {
                 building.remove(key);
             }
         }
     }
 
-    private void write(Section section, IndexKey key, Workspace workspace, long mostBytes, Runnable betweenSlices) {
-        FacetStreams streams = key.streams();
-        Workspace.Batch batch = workspace.batchFor(section, streams, mostBytes);
-        CacheFile draft = newFile(key);
-        CacheFile regrouped = newFile(key);
-        CacheFile kept = null;
-        try {
-            BatchWriter writer = new BatchWriter(key, draft, batch, betweenSlices);
-            if (new IndexBuilder(section, key, writer, batch, betweenSlices).build()) {
-                ColumnIndex scattered = writer.batches() > Regrouper.MOST_TOLERATED_BATCHES
-                        ? ColumnIndex.open(key, Stem.of(streams, section.run()), draft, cacheBytes())
-                        : null;
-                boolean improved = scattered != null
-                        && new Regrouper(scattered, batch, betweenSlices)
-                                .writeTo(new BatchWriter(key, regrouped, batch, betweenSlices));
-                kept = keep(improved ? regrouped : draft, key);
-            }
-        } finally {
-            for (CacheFile file : List.of(draft, regrouped)) {
-                if (!file.equals(kept)) {
-                    file.delete();
-                }
-            }
-        }
-    }
-
-    private long cacheBytes() {
-        return resources.cache().capacityBytes();
-    }
-
-    private CacheFile newFile(IndexKey key) {
-        return resources.disk().newCacheFile(LocalFolder.INDEXES, key.run().toString());
-    }
-
-    private @Nullable CacheFile keep(CacheFile file, IndexKey key) {
-        workingSet.noteUse(file);
-        return file.keepAs(key.fileName()) ? file : null;
+    /** The plans that hold their share may be the very ones that wait for this index. */
+    private Reservation reserve(int rows, long mostBytes) {
+        long least = IndexBuilder.leastBytes(rows);
+        long wanted = Math.max(least, Math.min(mostBytes, IndexBuilder.usefulBytes(rows)));
+        Reservation ample = resources.memory().tryReserve(Use.PLAN, WHAT, wanted);
+        return ample != null ? ample : resources.memory().reserve(Use.MAINTENANCE, WHAT, least);
     }
 }

@@ -2,11 +2,10 @@ package dev.ledgerline.core.index;
 
 import dev.ledgerline.core.interval.Intervals;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
- * Ranks the ends of intervals in a sample of them all, which makes their order on the curve independent of how the
+ * Ranks the ends of intervals in a sample of their like, which makes their order on the curve independent of how the
  * values are spread. A poor rank costs a search some pages, and never an answer. For one thread.
  */
 final class Ranks {
@@ -15,7 +14,7 @@ final class Ranks {
     /** How many intervals are ranked side by side. */
     static final int STRIP = 512;
 
-    private static final int INTERVALS_PER_SAMPLE = 64;
+    private static final int INTERVALS_PER_SAMPLE = 12;
     private static final int PILOT_SAMPLES = 128;
 
     private final Intervals intervals;
@@ -34,38 +33,31 @@ final class Ranks {
     private final int[] wideRanks = new int[STRIP];
     private final int[] wideIntervals = new int[STRIP];
 
-    Ranks(Intervals intervals, BitSet leftOut) {
+    /** Samples these intervals, which must not change afterwards. No rank is above {@code samples}. */
+    Ranks(Intervals intervals, int samples) {
         this.intervals = intervals;
-        int[] pilot = sorted(sample(leftOut, PILOT_SAMPLES));
+        int[] pilot = sorted(intervals, sample(PILOT_SAMPLES));
         int outliers = pilot.length / 64;
         this.abbreviations = intervals.abbreviations(pilot[outliers], pilot[pilot.length - 1 - outliers]);
-        int[] ends = sample(leftOut, samplesOf(intervals.size()));
-        this.tiedSample = hasTies(pilot) ? sorted(ends) : new int[0];
+        int[] ends = sample(samples);
+        this.tiedSample = hasTies(pilot) ? sorted(intervals, ends) : new int[0];
         this.abbreviatedSample = tiedSample.length > 0 ? abbreviate(tiedSample) : distinct(abbreviate(ends));
         this.search = new GuidedSearch(abbreviatedSample);
     }
 
-    /** No rank is higher. */
+    /** Enough to order this many intervals more finely than leaves can show. */
     static int samplesOf(int intervals) {
         return Math.min((1 << BITS) - 1, 1 + intervals / INTERVALS_PER_SAMPLE);
     }
 
     /** Evenly spaced ends, low and high in turn. */
-    private int[] sample(BitSet leftOut, int most) {
-        int[] ends = new int[most];
-        int count = 0;
-        for (int previous = -1; count < most; count++) {
-            int number = leftOut.nextClearBit(Math.max(previous + 1, (int) ((long) count * intervals.size() / most)));
-            if (number >= intervals.size()) {
-                break;
-            }
-            ends[count] = 2 * number + (count & 1);
-            previous = number;
-        }
-        return Arrays.copyOf(ends, count);
+    private int[] sample(int most) {
+        int[] ends = new int[Math.min(most, intervals.size())];
+        Arrays.setAll(ends, i -> 2 * (int) ((long) i * intervals.size() / ends.length) + (i & 1));
+        return ends;
     }
 
-    private int[] sorted(int[] ends) {
+    static int[] sorted(Intervals intervals, int[] ends) {
         Integer[] boxed = IntStream.of(ends).boxed().toArray(Integer[]::new);
         Arrays.sort(boxed, intervals::compareEnds);
         return Arrays.stream(boxed).mapToInt(Integer::intValue).toArray();
@@ -75,7 +67,7 @@ final class Ranks {
     private boolean hasTies(int[] sortedEnds) {
         int ties = 0;
         for (int i = 1; i < sortedEnds.length; i++) {
-            boolean tied = abbreviations.of(sortedEnds[i - 1]) == abbreviations.of(sortedEnds[i]);
+            boolean tied = abbreviations.of(intervals, sortedEnds[i - 1]) == abbreviations.of(intervals, sortedEnds[i]);
             ties += tied && intervals.compareEnds(sortedEnds[i - 1], sortedEnds[i]) != 0 ? 1 : 0;
         }
         return ties > sortedEnds.length / 64;
@@ -83,7 +75,7 @@ final class Ranks {
 
     private long[] abbreviate(int[] ends) {
         long[] keys = new long[ends.length];
-        Arrays.setAll(keys, i -> abbreviations.of(ends[i]));
+        Arrays.setAll(keys, i -> abbreviations.of(intervals, ends[i]));
         return keys;
     }
 
@@ -99,12 +91,12 @@ final class Ranks {
     }
 
     /** Ranks at most a strip of intervals, starting at {@code from}. */
-    void rank(int from, int count, int[] lowRanks, int[] highRanks) {
-        abbreviations.fill(from, count, lows, highs);
+    void rank(Intervals source, int from, int count, int[] lowRanks, int[] highRanks) {
+        abbreviations.fill(source, from, count, lows, highs);
         search.firstNotBelow(lows, count, lowRanks);
         rankHighs(count, lowRanks, highRanks);
         if (tiedSample.length > 0) {
-            breakTies(from, count, lowRanks, highRanks);
+            breakTies(source, from, count, lowRanks, highRanks);
         }
     }
 
@@ -124,23 +116,24 @@ final class Ranks {
         }
     }
 
-    private void breakTies(int from, int count, int[] lowRanks, int[] highRanks) {
+    private void breakTies(Intervals source, int from, int count, int[] lowRanks, int[] highRanks) {
         for (int i = 0; i < count; i++) {
             int low = 2 * (from + i);
-            lowRanks[i] = breakTie(low, lows[i], lowRanks[i]);
-            boolean narrow =
-                    lowRanks[i] == tiedSample.length || intervals.compareEnds(low + 1, tiedSample[lowRanks[i]]) <= 0;
-            highRanks[i] = narrow ? lowRanks[i] : breakTie(low + 1, highs[i], highRanks[i]);
+            lowRanks[i] = breakTie(source, low, lows[i], lowRanks[i]);
+            boolean narrow = lowRanks[i] == tiedSample.length
+                    || source.compareEnds(low + 1, intervals, tiedSample[lowRanks[i]]) <= 0;
+            highRanks[i] = narrow ? lowRanks[i] : breakTie(source, low + 1, highs[i], highRanks[i]);
         }
     }
 
     /** The rank of an end among the samples from {@code rank} on that have its abbreviation. */
-    private int breakTie(int end, long abbreviation, int rank) {
+    private int breakTie(Intervals source, int end, long abbreviation, int rank) {
         int low = rank;
         int high = search.keyAt(rank) == abbreviation ? tiedSample.length : rank;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (abbreviatedSample[middle] == abbreviation && intervals.compareEnds(tiedSample[middle], end) < 0) {
+            if (abbreviatedSample[middle] == abbreviation
+                    && intervals.compareEnds(tiedSample[middle], source, end) < 0) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -4,14 +4,18 @@ import dev.ledgerline.core.run.Run;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Up to a million consecutive rows of a run: what one index covers, and what one core prunes at a time. */
+/** Consecutive rows of a run, which one core prunes at a time. */
 public record Section(Run run, int firstRow, int endRow) {
-    private static final int MOST_ROWS = CurveOrder.MOST_INTERVALS;
+    public static final int MOST_ROWS = 1 << 20;
 
     /** Below this, reading the rows costs little more than opening an index. */
     static final int FEWEST_INDEXED_ROWS = 1024;
 
-    /** Does no I/O. */
+    public static Section whole(Run run) {
+        return new Section(run, 0, run.rows());
+    }
+
+    /** Cuts the run after every {@link #MOST_ROWS}. Does no I/O. */
     public static List<Section> of(Run run) {
         List<Section> sections = new ArrayList<>(1);
         for (long first = 0; first < run.rows(); first += MOST_ROWS) {
@@ -26,5 +30,9 @@ public record Section(Run run, int firstRow, int endRow) {
 
     public boolean isWorthIndexing() {
         return rows() >= FEWEST_INDEXED_ROWS;
+    }
+
+    public boolean isWhole() {
+        return rows() == run.rows();
     }
 }

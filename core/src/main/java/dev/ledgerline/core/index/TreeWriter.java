@@ -1,71 +1,97 @@
 package dev.ledgerline.core.index;
 
-import dev.ledgerline.core.disk.CacheFile;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.interval.FacetStreams;
-import java.nio.ByteBuffer;
+import dev.ledgerline.core.interval.Intervals;
+import dev.ledgerline.core.run.BitPacking;
+import dev.ledgerline.core.run.ByteSink;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /**
- * Writes an index file from its leaves, in one pass. The tree always has three levels, which hold two million rows.
- * Each branch follows its leaves, then comes the root, and last the root's address in eight bytes.
+ * Writes ordered records as leaves, and branches over those. A piece's branches follow all its leaves, so that a few
+ * requests bring them all. The root lists the branches, or the leaves themselves if they are few. For one thread.
  */
 final class TreeWriter {
-    private static final int BUFFER_BYTES = 128 << 10;
+    static final int MOST_LEAVES_OF_BRANCH = 128;
 
-    private final CacheFile file;
-    private final int seal;
-    private final Page branch;
-    private final Page root;
-    private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-    private long flushedBytes;
-    private boolean failed;
+    private static final int PIECE_BYTES = 16 << 20;
+    private static final int MOST_WAITING_BYTES = 256 << 10;
+    private static final int MOST_ROOT_BYTES = 4 << 20;
 
-    TreeWriter(CacheFile file, FacetStreams streams, int seal) {
-        this.file = file;
-        this.seal = seal;
-        this.branch = new Page(streams.newIntervals());
-        this.root = new Page(streams.newIntervals());
+    private final PieceWriter pieces;
+    private final LeafWriter leaves;
+    private final Intervals leafHulls;
+    private final long[] leafAddresses = new long[MOST_LEAVES_OF_BRANCH];
+    private final List<byte[]> waitingBranches = new ArrayList<>();
+    private final Intervals branchHulls;
+    private final LongStream.Builder branchAddresses = LongStream.builder();
+    private int waitingBytes;
+
+    TreeWriter(FacetStreams column, PieceWriter pieces) {
+        this.pieces = pieces;
+        this.leaves = new LeafWriter(column);
+        this.leafHulls = column.newIntervals();
+        this.branchHulls = column.newIntervals();
     }
 
-    /** Empties {@code leaf}. */
-    void add(Page leaf) {
-        moveUp(leaf, branch);
-        if (branch.size() == Page.MOST_ENTRIES) {
-            moveUp(branch, root);
+    void add(Records records, int[] order, Runnable betweenSlices) {
+        for (int from = 0; from < records.count(); ) {
+            if (leafHulls.size() == MOST_LEAVES_OF_BRANCH) {
+                endBranch();
+                betweenSlices.run();
+            }
+            from += leaves.write(records, order, from, pieces.out);
+            leafAddresses[leafHulls.size()] = pieces.endPage();
+            leafHulls.addHull(leaves.keys);
         }
     }
 
-    /** Whether the disk has refused a write, so that going on is pointless. */
-    boolean hasFailed() {
-        return failed;
-    }
-
-    void finish() {
-        if (branch.size() > 0) {
-            moveUp(branch, root);
+    /** A branch's leaves are adjacent, so it notes where each starts and where the last one ends. */
+    private void endBranch() {
+        int count = leafHulls.size();
+        long[] offsets = new long[count + 1];
+        Arrays.setAll(offsets, i -> i < count ? Pages.offsetOf(leafAddresses[i]) : pieces.offset());
+        ByteSink branch = new ByteSink(2 << 10);
+        branch.writeVarint(count);
+        leafHulls.pack(branch);
+        BitPacking.write(offsets, offsets.length, branch);
+        waitingBranches.add(Arrays.copyOf(branch.bytes, branch.size));
+        waitingBytes += branch.size;
+        branchHulls.addHull(leafHulls);
+        leafHulls.clear();
+        if (branchHulls.retainedBytes() > MOST_ROOT_BYTES) {
+            throw LedgerlineException.tooLarge(
+                    "The column's bounds are too long to be indexed. Have writers cut them.");
         }
-        long address = write(root);
-        buffer.putLong(address);
-        flush();
-    }
-
-    private void moveUp(Page page, Page parent) {
-        parent.targets[parent.size()] = write(page);
-        parent.intervals.addHull(page.intervals);
-        page.intervals.clear();
-    }
-
-    private long write(Page page) {
-        int needed = page.mostEncodedBytes() + Long.BYTES;
-        if (buffer.remaining() < needed) {
-            flush();
-            buffer = buffer.capacity() < needed ? ByteBuffer.allocate(needed) : buffer;
+        if (pieces.offset() >= PIECE_BYTES || waitingBytes >= MOST_WAITING_BYTES) {
+            writeBranches();
+            pieces.endPiece();
         }
-        return page.writeTo(buffer, flushedBytes + buffer.position(), seal);
     }
 
-    private void flush() {
-        flushedBytes += buffer.position();
-        failed = failed || file.append(buffer.flip()) < 0;
-        buffer.clear();
+    private void writeBranches() {
+        for (byte[] branch : waitingBranches) {
+            pieces.out.write(branch, 0, branch.length);
+            branchAddresses.add(pieces.endPage());
+        }
+        waitingBranches.clear();
+        waitingBytes = 0;
+    }
+
+    /** Writes the last pages, and the root into the head. */
+    void finish(ByteSink head) {
+        boolean hasBranches = branchHulls.size() > 0;
+        if (hasBranches) {
+            endBranch();
+            writeBranches();
+        }
+        Intervals hulls = hasBranches ? branchHulls : leafHulls;
+        head.writeByte(hasBranches ? 1 : 0);
+        head.writeVarint(hulls.size());
+        hulls.pack(head);
+        BitPacking.write(hasBranches ? branchAddresses.build().toArray() : leafAddresses, hulls.size(), head);
     }
 }

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class WorkingSet {
     private static final Duration LATELY = Duration.ofMinutes(5);
-    private static final int USUAL_BYTES_PER_ROW = 12;
+    private static final int USUAL_BYTES_PER_ROW = 32;
 
     private final Platform platform;
     private final LocalDisk disk;

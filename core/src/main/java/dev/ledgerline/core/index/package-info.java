@@ -1,8 +1,8 @@
 /**
- * Column indexes, for conditions that block bounds cannot prune because the column is unrelated to the path.
+ * Column indexes: for one run and one column, a tree whose leaves hold the run's entries again, grouped by their bounds.
+ * An index is derived from its run, so a missing or damaged one costs only time.
  *
- * <p>An index holds the same intervals as a section's blocks, regrouped into small pages of similar intervals, under a
- * tree of the pages' hulls. So its answers are exact. Indexes are files in the local cache: made for the columns that
- * plans ask for, checksummed, and never needed for a right answer.
+ * <p>{@link dev.ledgerline.core.index.IndexBuilder} stores one, {@link dev.ledgerline.core.index.ColumnIndex} opens it
+ * and {@link dev.ledgerline.core.index.IndexReader} searches it.
  */
 package dev.ledgerline.core.index;

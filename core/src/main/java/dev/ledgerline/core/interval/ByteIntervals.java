@@ -1,14 +1,14 @@
 package dev.ledgerline.core.interval;
 
 import dev.ledgerline.core.condition.Keys;
+import dev.ledgerline.core.run.ByteSink;
 import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.Int128Vector;
+import dev.ledgerline.core.run.LittleEndian;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.ShortBytes;
 import dev.ledgerline.core.run.Vector;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /** Intervals of byte keys, end after end in one array. Each end starts with a tag, which orders the open ones. */
 final class ByteIntervals extends Intervals {
@@ -16,35 +16,15 @@ final class ByteIntervals extends Intervals {
     static final byte KEY = 1;
     static final byte OPEN_HIGH = 2;
 
-    /** Assumed until keys have been seen. If they are longer, fewer intervals fit. */
-    private static final int TYPICAL_KEY_BYTES = 20;
-
     byte[] data = {};
     int[] starts = {0};
-    private final ByteIntervalCodec codec = new ByteIntervalCodec();
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping reads that only warm the cache.
     private int touched;
 
     @Override
-    public int allocate(int count, long bytes, int spareBytesEach) {
-        int fixedBytesEach = 2 * Integer.BYTES + spareBytesEach;
-        int fitting = (int) Math.min(count, bytes / (fixedBytesEach + 2 * TYPICAL_KEY_BYTES));
-        makeRoom(fitting);
-        data = new byte[(int) (bytes - (long) fitting * fixedBytesEach)];
-        return fitting;
-    }
-
-    @Override
-    public boolean hasRoomFor(Intervals source, int from, int to) {
-        int[] itsStarts = ((ByteIntervals) source).starts;
-        return 2 * (size + to - from) < starts.length
-                && usedBytes() + itsStarts[2 * to] - itsStarts[2 * from] <= data.length;
-    }
-
-    @Override
     public long retainedBytes() {
-        return 96L + data.length + (long) starts.length * Integer.BYTES + codec.retainedBytes();
+        return 96L + data.length + (long) starts.length * Integer.BYTES;
     }
 
     @Override
@@ -179,10 +159,10 @@ final class ByteIntervals extends Intervals {
         return best;
     }
 
-    int sharedByEveryOther(int first) {
+    private int sharedByEveryOther(int first) {
         int shared = length(first);
         for (int end = first + 2; end < 2 * size; end += 2) {
-            if (!startsLike(end, first, shared)) {
+            if (!startsLike(end, this, first, shared)) {
                 shared = sharedBytes(end, first);
             }
         }
@@ -190,11 +170,13 @@ final class ByteIntervals extends Intervals {
     }
 
     /** Whether two ends share their first bytes, of which the model has enough. */
-    private boolean startsLike(int end, int model, int bytes) {
+    private boolean startsLike(int end, ByteIntervals other, int model, int bytes) {
         return length(end) >= bytes
                 && (bytes <= Long.BYTES
-                        ? ShortBytes.head(data, starts[end], bytes) == ShortBytes.head(data, starts[model], bytes)
-                        : ShortBytes.sharedPrefix(data, starts[end], bytes, data, starts[model], bytes) == bytes);
+                        ? ShortBytes.head(data, starts[end], bytes)
+                                == ShortBytes.head(other.data, other.starts[model], bytes)
+                        : ShortBytes.sharedPrefix(data, starts[end], bytes, other.data, other.starts[model], bytes)
+                                == bytes);
     }
 
     private long head(int end, int skippedBytes) {
@@ -208,31 +190,47 @@ final class ByteIntervals extends Intervals {
     }
 
     @Override
-    public int compareEnds(int end, int otherEnd) {
-        return ShortBytes.compare(data, starts[end], length(end), data, starts[otherEnd], length(otherEnd));
+    public void addUnbounded() {
+        makeRoom(1);
+        int at = claim(2 * size, 1);
+        claim(2 * size + 1, 1);
+        data[at] = OPEN_LOW;
+        data[at + 1] = OPEN_HIGH;
+        size++;
     }
 
-    /** What all ends that are not open start with, after their tag. */
+    @Override
+    public boolean isUnbounded(int number) {
+        return isOpen(2 * number) && isOpen(2 * number + 1);
+    }
+
+    boolean isOpen(int end) {
+        return data[starts[end]] != KEY;
+    }
+
+    @Override
+    public int compareEnds(int end, Intervals other, int otherEnd) {
+        ByteIntervals that = (ByteIntervals) other;
+        return ShortBytes.compare(
+                data, starts[end], length(end), that.data, that.starts[otherEnd], that.length(otherEnd));
+    }
+
+    /** What all ends that are not open start with, their tag included. */
     byte[] sharedByAllKeys() {
-        int[] keys = IntStream.range(0, 2 * size)
-                .filter(end -> data[starts[end]] == KEY)
-                .toArray();
-        int shared =
-                Arrays.stream(keys).map(end -> sharedBytes(end, keys[0])).min().orElse(0);
-        return shared == 0 ? new byte[0] : Arrays.copyOfRange(data, starts[keys[0]] + 1, starts[keys[0]] + shared);
-    }
-
-    /** Drops this many bytes from the start of every key, and keeps the tags. */
-    void cutKeys(int bytes) {
-        int from = 0;
-        for (int end = 0; end < 2 * size; end++) {
-            int next = starts[end + 1];
-            int rest = Math.max(0, next - from - 1 - bytes);
-            data[starts[end]] = data[from];
-            System.arraycopy(data, next - rest, data, starts[end] + 1, rest);
-            starts[end + 1] = starts[end] + 1 + rest;
-            from = next;
+        int first = 0;
+        while (first < 2 * size && isOpen(first)) {
+            first++;
         }
+        if (first == 2 * size) {
+            return new byte[] {KEY};
+        }
+        int shared = length(first);
+        for (int end = first + 1; end < 2 * size; end++) {
+            if (!startsLike(end, this, first, shared) && !isOpen(end)) {
+                shared = sharedBytes(end, first);
+            }
+        }
+        return Arrays.copyOfRange(data, starts[first], starts[first] + shared);
     }
 
     int compare(int end, byte[] taggedKey) {
@@ -245,50 +243,50 @@ final class ByteIntervals extends Intervals {
         int prefix = sharedBytes(lowEnd, highEnd);
         return new Abbreviations() {
             @Override
-            public long of(int end) {
-                if (startsLike(end, lowEnd, prefix)) {
-                    return head(end, prefix);
+            public long of(Intervals source, int end) {
+                ByteIntervals keys = (ByteIntervals) source;
+                if (keys.startsLike(end, ByteIntervals.this, lowEnd, prefix)) {
+                    return keys.head(end, prefix);
                 }
-                return compareEnds(end, lowEnd) < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+                return compareEnds(lowEnd, keys, end) > 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
             }
 
             @Override
-            public void fill(int from, int count, long[] lows, long[] highs) {
+            public void fill(Intervals source, int from, int count, long[] lows, long[] highs) {
                 for (int i = 0; i < count; i++) {
-                    lows[i] = of(2 * (from + i));
-                    highs[i] = of(2 * (from + i) + 1);
+                    lows[i] = of(source, 2 * (from + i));
+                    highs[i] = of(source, 2 * (from + i) + 1);
                 }
             }
         };
     }
 
     @Override
-    public int mostEncodedBytes() {
-        return ByteIntervalCodec.mostBytes(size, usedBytes());
+    public void write(int number, ByteSink out) {
+        int bytes = starts[2 * number + 2] - starts[2 * number];
+        out.writeInt(length(2 * number) << Short.SIZE | bytes);
+        out.write(data, starts[2 * number], bytes);
     }
 
     @Override
-    public void writeTo(ByteBuffer out) {
-        codec.write(this, out);
+    public int addWritten(byte[] bytes, int start) {
+        int lengths = LittleEndian.getInt(bytes, start);
+        int lowBytes = lengths >>> Short.SIZE;
+        int bothBytes = lengths & 0xFFFF;
+        makeRoom(1);
+        int at = claim(2 * size, lowBytes);
+        claim(2 * size + 1, bothBytes - lowBytes);
+        ShortBytes.append(bytes, start + Integer.BYTES, data, at, bothBytes);
+        size++;
+        return start + Integer.BYTES + bothBytes;
     }
 
     @Override
-    public void readFrom(ByteBuffer in, int count) {
-        codec.read(in, count, this);
+    public void pack(ByteSink out) {
+        PackedByteIntervals.write(this, out);
     }
 
-    /** Replaces the content by {@code count} intervals with ends of these lengths, which the caller then fills. */
-    void layOut(long[] lengths, int count, int spareBytes) {
-        size = 0;
-        makeRoom(count);
-        for (int end = 0; end < 2 * count; end++) {
-            starts[end + 1] = starts[end] + (int) lengths[end];
-        }
-        size = count;
-        makeRoomForBytes(usedBytes() + spareBytes);
-    }
-
-    int sharedBytes(int end, int otherEnd) {
+    private int sharedBytes(int end, int otherEnd) {
         return ShortBytes.sharedPrefix(data, starts[end], length(end), data, starts[otherEnd], length(otherEnd));
     }
 

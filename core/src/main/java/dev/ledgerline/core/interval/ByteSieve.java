@@ -1,7 +1,6 @@
 package dev.ledgerline.core.interval;
 
 import dev.ledgerline.core.condition.Staircase;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +11,7 @@ final class ByteSieve implements Sieve {
     private final int first;
     private final int end;
 
-    /** A table's runs mostly have one stem, so a long list is shortened once. */
-    private volatile @Nullable Shortened shortened;
-
-    private record Shortened(Stem stem, ByteSieve sieve) {}
-
-    private ByteSieve(byte[][] froms, byte[][] untils, int first, int end) {
+    ByteSieve(byte[][] froms, byte[][] untils, int first, int end) {
         this.froms = froms;
         this.untils = untils;
         this.first = first;
@@ -45,17 +39,17 @@ final class ByteSieve implements Sieve {
         return tagged;
     }
 
-    ByteSieve without(Stem stem) {
-        Shortened last = shortened;
-        if (last == null || !last.stem.sameAs(stem)) {
-            last = new Shortened(stem, new ByteSieve(cut(froms, stem), cut(untils, stem), 0, steps()));
-            shortened = last;
-        }
-        return last.sieve;
+    byte[] from(int step) {
+        return froms[first + step];
     }
 
-    private byte[][] cut(byte[][] keys, Stem stem) {
-        return Arrays.stream(keys, first, end).map(stem::cutFrom).toArray(byte[][]::new);
+    byte[] until(int step) {
+        return untils[first + step];
+    }
+
+    /** The steps {@code [from, to)}. */
+    ByteSieve slice(int from, int to) {
+        return new ByteSieve(froms, untils, first + from, first + to);
     }
 
     @Override
@@ -69,16 +63,6 @@ final class ByteSieve implements Sieve {
             }
         }
         return count;
-    }
-
-    @Override
-    public Sieve within(Intervals hulls, int hull) {
-        if (steps() == 1) {
-            return this;
-        }
-        ByteIntervals keys = (ByteIntervals) hulls;
-        int from = firstAbove(untils, keys, 2 * hull);
-        return new ByteSieve(froms, untils, from, Math.max(from, firstAbove(froms, keys, 2 * hull + 1)));
     }
 
     private int firstAbove(byte[][] bounds, ByteIntervals keys, int keyEnd) {

@@ -1,7 +1,8 @@
 package dev.ledgerline.core.interval;
 
+import dev.ledgerline.core.run.ByteSink;
+import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.Vector;
-import java.nio.ByteBuffer;
 
 /**
  * A growable list of closed intervals. An open end holds a key that is beyond, or as good as, every other. Interval i
@@ -19,11 +20,16 @@ public abstract sealed class Intervals permits LongIntervals, ByteIntervals {
         size = 0;
     }
 
-    /** Makes room for as many of {@code count} intervals as fit {@code bytes} with some to spare, and says how many. */
-    public abstract int allocate(int count, long bytes, int spareBytesEach);
+    /** Each of the values, none of which is missing, as an interval of its own. */
+    public static Intervals ofPoints(Vector values) {
+        Intervals points = needByteKeys(values.kind()) ? new ByteIntervals() : new LongIntervals();
+        points.addRows(values, values, values.size(), Coverage.EXACT);
+        return points;
+    }
 
-    /** Whether the intervals {@code [from, to)} of {@code source} can be added without growing. */
-    public abstract boolean hasRoomFor(Intervals source, int from, int to);
+    public static boolean needByteKeys(Kind kind) {
+        return kind == Kind.BYTES || kind == Kind.INT128;
+    }
 
     public abstract long retainedBytes();
 
@@ -39,24 +45,34 @@ public abstract sealed class Intervals permits LongIntervals, ByteIntervals {
     /** Adds the smallest interval that holds all of {@code source}, which is not empty. */
     public abstract void addHull(Intervals source);
 
-    public abstract int compareEnds(int end, int otherEnd);
+    /** Adds an interval that is open at both ends. */
+    public abstract void addUnbounded();
 
-    /** Abbreviations that tell most ends between these two apart. */
+    public abstract boolean isUnbounded(int number);
+
+    public abstract int compareEnds(int end, Intervals other, int otherEnd);
+
+    public final int compareEnds(int end, int otherEnd) {
+        return compareEnds(end, this, otherEnd);
+    }
+
+    /** Abbreviations that tell most ends between these two apart. They are valid until this list changes. */
     public abstract Abbreviations abbreviations(int lowEnd, int highEnd);
 
-    /** At least what {@link #writeTo} needs. */
-    public abstract int mostEncodedBytes();
+    /** Writes one interval for {@link #addWritten}. */
+    public abstract void write(int number, ByteSink out);
 
-    public abstract void writeTo(ByteBuffer out);
+    /** Returns where the interval's bytes end. */
+    public abstract int addWritten(byte[] bytes, int start);
 
-    /** Replaces the content. */
-    public abstract void readFrom(ByteBuffer in, int count);
+    /** Writes all intervals for {@link PackedIntervals}. */
+    public abstract void pack(ByteSink out);
 
     /** Numbers for the ends, in their order. Different ends may get the same number. */
     public interface Abbreviations {
-        long of(int end);
+        long of(Intervals source, int end);
 
         /** Abbreviates both ends of {@code count} intervals, starting at {@code from}. */
-        void fill(int from, int count, long[] lows, long[] highs);
+        void fill(Intervals source, int from, int count, long[] lows, long[] highs);
     }
 }

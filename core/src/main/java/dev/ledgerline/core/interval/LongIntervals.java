@@ -1,10 +1,13 @@
 package dev.ledgerline.core.interval;
 
 import dev.ledgerline.core.condition.Keys;
+import dev.ledgerline.core.run.BitPacking;
+import dev.ledgerline.core.run.ByteSink;
+import dev.ledgerline.core.run.ByteSource;
 import dev.ledgerline.core.run.DoubleVector;
+import dev.ledgerline.core.run.LittleEndian;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.Vector;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Intervals of 64-bit keys. The least and the greatest {@code long} stand for open ends. */
@@ -18,17 +21,6 @@ final class LongIntervals extends Intervals {
 
     long[] lows = {};
     long[] highs = {};
-
-    @Override
-    public int allocate(int count, long bytes, int spareBytesEach) {
-        makeRoom((int) Math.min(count, bytes / (BYTES_EACH + spareBytesEach)));
-        return lows.length;
-    }
-
-    @Override
-    public boolean hasRoomFor(Intervals source, int from, int to) {
-        return size + to - from <= lows.length;
-    }
 
     @Override
     public long retainedBytes() {
@@ -105,51 +97,74 @@ final class LongIntervals extends Intervals {
     }
 
     @Override
-    public int compareEnds(int end, int otherEnd) {
-        return Long.compare(key(end), key(otherEnd));
+    public void addUnbounded() {
+        add(Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    void add(long low, long high) {
+        makeRoom(1);
+        lows[size] = low;
+        highs[size++] = high;
+    }
+
+    @Override
+    public boolean isUnbounded(int number) {
+        return lows[number] == Long.MIN_VALUE && highs[number] == Long.MAX_VALUE;
+    }
+
+    @Override
+    public int compareEnds(int end, Intervals other, int otherEnd) {
+        return Long.compare(key(end), ((LongIntervals) other).key(otherEnd));
     }
 
     @Override
     public Abbreviations abbreviations(int lowEnd, int highEnd) {
         return new Abbreviations() {
             @Override
-            public long of(int end) {
-                return key(end);
+            public long of(Intervals source, int end) {
+                return ((LongIntervals) source).key(end);
             }
 
             @Override
-            public void fill(int from, int count, long[] someLows, long[] someHighs) {
-                System.arraycopy(lows, from, someLows, 0, count);
-                System.arraycopy(highs, from, someHighs, 0, count);
+            public void fill(Intervals source, int from, int count, long[] someLows, long[] someHighs) {
+                System.arraycopy(((LongIntervals) source).lows, from, someLows, 0, count);
+                System.arraycopy(((LongIntervals) source).highs, from, someHighs, 0, count);
             }
         };
     }
 
-    private long key(int end) {
+    long key(int end) {
         return (end & 1) == 0 ? lows[end >> 1] : highs[end >> 1];
     }
 
     @Override
-    public int mostEncodedBytes() {
-        return 2 * PackedLongs.mostBytes(size);
+    public void write(int number, ByteSink out) {
+        out.writeLong(lows[number]);
+        out.writeLong(highs[number]);
+    }
+
+    @Override
+    public int addWritten(byte[] bytes, int start) {
+        add(LittleEndian.getLong(bytes, start), LittleEndian.getLong(bytes, start + Long.BYTES));
+        return start + BYTES_EACH;
     }
 
     /** Lows, then widths. Both directions wrap alike, so a width that overflows does no harm. */
     @Override
-    public void writeTo(ByteBuffer out) {
-        PackedLongs.write(lows, size, out);
+    public void pack(ByteSink out) {
+        BitPacking.write(lows, size, out);
         addLowsToHighs(-1);
-        PackedLongs.write(highs, size, out);
+        BitPacking.write(highs, size, out);
         addLowsToHighs(1);
     }
 
-    @Override
-    public void readFrom(ByteBuffer in, int count) {
+    /** Replaces the content. */
+    void unpack(ByteSource in, int count) {
         size = 0;
         makeRoom(count);
         size = count;
-        PackedLongs.read(in, count, lows);
-        PackedLongs.read(in, count, highs);
+        BitPacking.read(in, count, 0, count, lows);
+        BitPacking.read(in, count, 0, count, highs);
         addLowsToHighs(1);
     }
 
@@ -159,7 +174,7 @@ final class LongIntervals extends Intervals {
         }
     }
 
-    private void makeRoom(int more) {
+    void makeRoom(int more) {
         if (size + more > lows.length) {
             int capacity = Math.max(size + more, lows.length + (lows.length >> 1));
             lows = Arrays.copyOf(lows, capacity);

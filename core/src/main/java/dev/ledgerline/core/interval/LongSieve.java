@@ -18,7 +18,7 @@ final class LongSieve implements Sieve {
     private final int first;
     private final int end;
 
-    private LongSieve(long[] floors, long[] ceilings, int first, int end) {
+    LongSieve(long[] floors, long[] ceilings, int first, int end) {
         this.floors = floors;
         this.ceilings = ceilings;
         this.first = first;
@@ -86,12 +86,11 @@ final class LongSieve implements Sieve {
         return count;
     }
 
-    @Override
-    public Sieve within(Intervals hulls, int hull) {
+    /** Only the steps that an interval inside {@code keys[hull]} can pass. */
+    LongSieve within(LongIntervals keys, int hull) {
         if (steps() == 1) {
             return this;
         }
-        LongIntervals keys = (LongIntervals) hulls;
         long high = keys.highs[hull];
         int from = firstNotBelow(ceilings, keys.lows[hull]);
         int to = high == Long.MAX_VALUE ? end : firstNotBelow(floors, high + 1);

@@ -5,9 +5,6 @@ public sealed interface Sieve permits LongSieve, ByteSieve {
     /** Writes the numbers of the intervals that pass to the front of {@code passed}, in order, and counts them. */
     int select(Intervals intervals, int[] passed);
 
-    /** Only the steps that an interval inside {@code hulls[hull]} can pass. A long list often shrinks to one value. */
-    Sieve within(Intervals hulls, int hull);
-
     /** Whether the low ends can change the answer. */
     boolean needsLows();
 

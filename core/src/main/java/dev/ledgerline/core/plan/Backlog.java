@@ -1,6 +1,10 @@
 package dev.ledgerline.core.plan;
 
+import dev.ledgerline.core.index.IndexReader;
+import dev.ledgerline.core.index.Matches;
+import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.Prefetch;
+import dev.ledgerline.core.run.Run;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,17 +15,53 @@ import org.roaringbitmap.RoaringBitmap;
 final class Backlog {
     /** Some files, for any thread. Cutting the bitmaps is left to that thread, so that the others need not wait. */
     record Piece(List<Stretch> stretches, int files) {
-        /** Returns once a remote store has fetched the files, side by side. */
+        /** The rows that were added as a {@link Selection}. Returns once a remote store has fetched them, side by side. */
         List<Selection> open(boolean withStats) {
-            List<Selection> selections = stretches.stream().map(Stretch::cut).toList();
+            List<Selection> selections = new ArrayList<>();
             Prefetch prefetch = new Prefetch();
-            selections.forEach(selection -> prefetch.addRows(selection.run(), selection.rows(), withStats));
+            for (Stretch stretch : stretches) {
+                if (stretch instanceof OfRun rows) {
+                    Selection selection = rows.cut();
+                    selections.add(selection);
+                    prefetch.addRows(selection.run(), selection.rows(), withStats);
+                }
+            }
             prefetch.await();
             return selections;
         }
+
+        /** Replaces the batch's content by all the files. */
+        void read(boolean withStats, IndexReader reader, EntryBatch into) {
+            into.clear(files);
+            open(withStats).forEach(selection -> into.addRows(selection.run(), selection.rows()));
+            for (Stretch stretch : stretches) {
+                if (stretch instanceof OfIndex some) {
+                    some.whole.read(some.run, some.skipped, some.skipped + some.count, reader, into);
+                }
+            }
+        }
     }
 
-    record Stretch(Selection whole, int skipped, int count) {
+    sealed interface Stretch {
+        int count();
+
+        /** Of a stretch that skips nothing. */
+        Stretch part(int skipped, int count);
+    }
+
+    private record OfIndex(Run run, Matches whole, int skipped, int count) implements Stretch {
+        @Override
+        public Stretch part(int skipped, int count) {
+            return new OfIndex(run, whole, skipped, count);
+        }
+    }
+
+    private record OfRun(Selection whole, int skipped, int count) implements Stretch {
+        @Override
+        public Stretch part(int skipped, int count) {
+            return new OfRun(whole, skipped, count);
+        }
+
         private Selection cut() {
             RoaringBitmap all = whole.rows();
             return count == all.getCardinality()
@@ -36,9 +76,18 @@ final class Backlog {
     private long rows;
 
     void add(Selection selection) {
-        int count = selection.rows().getCardinality();
-        selections.add(new Stretch(selection, 0, count));
-        rows += count;
+        add(new OfRun(selection, 0, selection.rows().getCardinality()));
+    }
+
+    void add(Run run, Matches matches) {
+        add(new OfIndex(run, matches, 0, matches.count()));
+    }
+
+    private void add(Stretch stretch) {
+        if (stretch.count() > 0) {
+            selections.add(stretch);
+            rows += stretch.count();
+        }
     }
 
     long rows() {
@@ -50,12 +99,12 @@ final class Backlog {
         int wanted = count;
         while (wanted > 0 && rows > 0) {
             Stretch first = selections.element();
-            int taken = Math.min(wanted, first.count - takenOfFirst);
-            stretches.add(new Stretch(first.whole, takenOfFirst, taken));
+            int taken = Math.min(wanted, first.count() - takenOfFirst);
+            stretches.add(first.part(takenOfFirst, taken));
             wanted -= taken;
             rows -= taken;
             takenOfFirst += taken;
-            if (takenOfFirst == first.count) {
+            if (takenOfFirst == first.count()) {
                 selections.remove();
                 takenOfFirst = 0;
             }

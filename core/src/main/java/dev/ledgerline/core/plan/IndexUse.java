@@ -5,6 +5,7 @@ import dev.ledgerline.core.index.Indexer;
 import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.index.Section;
 import dev.ledgerline.core.interval.FacetStreams;
+import dev.ledgerline.core.run.Run;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,8 +36,8 @@ final class IndexUse {
     }
 
     @Nullable
-    ColumnIndex find(Section section, FacetStreams streams) {
-        return indexes.find(section, streams);
+    ColumnIndex find(Run run, FacetStreams streams) {
+        return indexes.find(Section.whole(run), streams);
     }
 
     /** @param overdraw whether a section that has been begun may go on past the allowance */
@@ -69,7 +70,8 @@ final class IndexUse {
         return allowedRows.get() < 0;
     }
 
-    synchronized void noteRead(Section section, FacetStreams streams, int rows) {
+    synchronized void noteRead(Run run, FacetStreams streams, int rows) {
+        Section section = Section.whole(run);
         Lack lack = lacking.computeIfAbsent(streams, unused -> new Lack());
         lack.sections.add(section);
         lack.rows += rows;

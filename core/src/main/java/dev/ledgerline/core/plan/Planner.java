@@ -59,6 +59,7 @@ public final class Planner implements AutoCloseable {
     public Scan scan(List<MaskedRun> files, Condition condition, KeyRange range, PlanFormat format) {
         Pruner pruner = new Pruner(context, files, condition, range);
         pruner.bePatient();
+        pruner.keepEntries();
         return new Scan(context, pruner, format);
     }
 
@@ -154,7 +155,7 @@ public final class Planner implements AutoCloseable {
     }
 
     private static List<Section> sectionsOf(List<MaskedRun> runs) {
-        return runs.stream().flatMap(run -> Section.of(run.run()).stream()).toList();
+        return runs.stream().map(run -> Section.whole(run.run())).toList();
     }
 
     /** Whether indexes are being built in the background. */

@@ -14,15 +14,15 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Finds a plan's rows in waves. A wave prunes sections in parallel until it has found enough, so memory is bounded by
+ * Finds a plan's rows in waves. A wave prunes runs, or sections of them, until it has found enough, so memory is bounded by
  * a wave and no thread is held between two. A plan is urgent until it proves large or costly, or has to read much for
  * lack of an index. For one thread at a time.
  */
@@ -36,10 +36,9 @@ final class Pruner implements AutoCloseable {
     private static final int CROWDED_UNINDEXED_ROWS = 1 << 15;
     private static final int UNINDEXED_ROWS_PER_TURN = 1 << 23;
 
-    /** Live rows of the run at {@code runNumber} in the list of files. */
-    record Found(int runNumber, Selection selection) {}
-
     private record Task(int runNumber, Section section) {}
+
+    private record Outcome(@Nullable Found found, boolean tooLarge) {}
 
     private final PlanContext context;
     private final List<MaskedRun> files;
@@ -50,6 +49,8 @@ final class Pruner implements AutoCloseable {
     private final Map<Rule, KeyTerm> keyTerms = new LinkedHashMap<>();
     private final List<Section> sections = new ArrayList<>();
     private final IndexUse indexUse;
+    private final SearchRoom room;
+    private final SectionPruner.Plan shared;
     private final AtomicLong rowsExamined = new AtomicLong();
     private final Effort effort = new Effort();
     private List<Task> remaining = new ArrayList<>();
@@ -66,12 +67,13 @@ final class Pruner implements AutoCloseable {
         this.range = range;
         this.indexUse = new IndexUse(context.indexes, context.indexer);
         indexUse.allow(context.fullScans.isCrowded() ? CROWDED_UNINDEXED_ROWS : URGENT_UNINDEXED_ROWS, false);
+        this.room = new SearchRoom(context.resources.memory());
+        this.shared = new SectionPruner.Plan(termsByRule, keyTerms, indexUse, room, this::giveWay);
         compileTerms(rule);
         for (int number = 0; number < files.size(); number++) {
-            for (Section section : Section.of(files.get(number).run())) {
-                sections.add(section);
-                remaining.add(new Task(number, section));
-            }
+            Section whole = Section.whole(files.get(number).run());
+            sections.add(whole);
+            remaining.add(new Task(number, whole));
         }
     }
 
@@ -112,9 +114,7 @@ final class Pruner implements AutoCloseable {
         }
         Supplier<Boolean> loop = () -> {
             cores.forEach(effort.isCostly() ? Priority.BULK : Priority.URGENT, count, i -> {
-                if (patient) {
-                    cores.yieldToUrgent();
-                }
+                giveWay();
                 job.accept(i);
             });
             return true;
@@ -122,10 +122,21 @@ final class Pruner implements AutoCloseable {
         var unused = patient ? cores.inTurn(effort, loop) : loop.get();
     }
 
+    private void giveWay() {
+        if (patient) {
+            context.resources.cores().yieldToUrgent();
+        }
+    }
+
     /** Lets the plan queue for the cores, and wait for an index. No commit may be waiting on it. */
     void bePatient() {
         patient = true;
         indexUse.joinWaiters();
+    }
+
+    /** Says that the files' entries will be read, so that leaves are worth holding. */
+    void keepEntries() {
+        room.holdLeaves();
     }
 
     /** Whether a patient plan throws {@link IndexPending} instead of waiting. */
@@ -145,7 +156,11 @@ final class Pruner implements AutoCloseable {
                 InlineIntervals tail = new InlineIntervals(termsByRule);
                 remaining.removeIf(task -> !tail.mayMatch(task.section.run(), rule));
             }
+            fetchIndexes();
             begun = true;
+        }
+        if (!isSmall()) {
+            room.release();
         }
         List<Found> found = new ArrayList<>();
         if (!scansInFull) {
@@ -170,41 +185,58 @@ final class Pruner implements AutoCloseable {
         return wanted != null;
     }
 
+    private void fetchIndexes() {
+        if (terms.isEmpty() || files.stream().noneMatch(run -> run.run().isRemote())) {
+            return;
+        }
+        List<PlanTerm> required = rule instanceof Rule.AllOf all
+                ? all.rules().stream()
+                        .map(termsByRule::get)
+                        .filter(Objects::nonNull)
+                        .toList()
+                : List.of();
+        PruneBuffers tools = context.borrowTools();
+        IndexFetch fetch = new IndexFetch(context.resources.cores(), indexUse, tools.index);
+        files.forEach(run -> fetch.add(run, terms, required));
+        fetch.await();
+        context.returnTools(tools);
+    }
+
     private void runWave(List<Found> found) {
         List<Task> tasks = remaining;
-        @Nullable RoaringBitmap[] results = new RoaringBitmap[tasks.size()];
+        @Nullable Outcome[] outcomes = new Outcome[tasks.size()];
         AtomicLong rows = new AtomicLong();
         long mostExamined = rowsExamined.get() + EXAMINED_ROWS_PER_WAVE;
         inParallel(tasks.size(), i -> {
             if (rows.get() < FILES_PER_WAVE && rowsExamined.get() < mostExamined && !indexUse.isAllowanceSpent()) {
-                RoaringBitmap live = liveRows(tasks.get(i));
-                results[i] = live;
-                rows.addAndGet(live == null ? 0 : live.getLongCardinality());
+                Outcome outcome = prune(tasks.get(i));
+                outcomes[i] = outcome;
+                rows.addAndGet(outcome.found == null ? 0 : outcome.found.count());
             }
         });
         filesFound += rows.get();
         remaining = new ArrayList<>();
-        for (int i = 0; i < results.length; i++) {
+        for (int i = 0; i < outcomes.length; i++) {
             Task task = tasks.get(i);
-            RoaringBitmap live = results[i];
-            if (live == null) {
+            Outcome outcome = outcomes[i];
+            if (outcome != null && outcome.tooLarge) {
+                Section.of(task.section.run()).forEach(section -> remaining.add(new Task(task.runNumber, section)));
+            } else if (outcome == null || outcome.found == null) {
                 remaining.add(task);
-            } else if (!live.isEmpty()) {
-                found.add(new Found(task.runNumber, new Selection(task.section.run(), live)));
+            } else if (outcome.found.count() > 0) {
+                found.add(outcome.found);
             }
         }
     }
 
-    private @Nullable RoaringBitmap liveRows(Task task) {
+    private Outcome prune(Task task) {
         PruneBuffers tools = context.borrowTools();
-        SectionPruner pruner = new SectionPruner(task.section, termsByRule, keyTerms, indexUse, tools);
-        RoaringBitmap rows = pruner.prune(rule, range);
+        SectionPruner pruner = new SectionPruner(task.section, shared, tools);
+        Found found = pruner.prune(
+                rule, range, task.runNumber, files.get(task.runNumber).dead());
         rowsExamined.addAndGet(pruner.rowsExamined());
         context.returnTools(tools);
-        if (rows != null && !rows.isEmpty()) {
-            files.get(task.runNumber).dead().removeFrom(rows);
-        }
-        return rows;
+        return new Outcome(found, pruner.isTooLarge());
     }
 
     List<Explanation.Term> explainTerms() {
@@ -217,6 +249,7 @@ final class Pruner implements AutoCloseable {
     /** Only now asks for the indexes that the plan lacked, so that building them does not slow it. */
     @Override
     public void close() {
+        room.release();
         indexUse.requestLacking(sections);
     }
 }

@@ -3,6 +3,7 @@ package dev.ledgerline.core.plan;
 import dev.ledgerline.core.disk.SlowReads;
 import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.PageIn;
+import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.Staging;
 import dev.ledgerline.core.runtime.Cores;
 import java.nio.ByteBuffer;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * thread. For one thread at a time, which need not be the same.
  */
 public final class Scan implements AutoCloseable {
+    /** Each may take a read of its own, where an index hands its entries over together. */
+    private static final int FEW_ROWS_FROM_RUNS = 256;
+
     /** Whichever thread comes first encodes it. */
     private record Chunk(Encoder encoder, int files, FutureTask<ByteBuffer> bytes) {}
 
@@ -28,12 +32,14 @@ public final class Scan implements AutoCloseable {
         private final PlanFormat.Encoder output = format.newEncoder();
 
         ByteBuffer encode(Backlog.Piece piece) {
-            entries.clear(piece.files());
-            piece.open(policy.hasStatistics).forEach(files -> entries.addRows(files.run(), files.rows()));
+            PruneBuffers tools = context.borrowTools();
+            piece.read(policy.hasStatistics, tools.index, entries);
+            context.returnTools(tools);
             return output.encode(entries);
         }
     }
 
+    private final PlanContext context;
     private final Cores cores;
     private final SlowReads slowReads;
     private final Pruner pruner;
@@ -47,10 +53,12 @@ public final class Scan implements AutoCloseable {
 
     private final Queue<Chunk> ahead = new ArrayDeque<>();
     private final Queue<ByteBuffer> ready = new ArrayDeque<>();
+    private long rowsFromRuns;
     private boolean ended;
     private boolean broken;
 
     Scan(PlanContext context, Pruner pruner, PlanFormat format) {
+        this.context = context;
         this.cores = context.resources.cores();
         this.slowReads = context.resources.disk().slowReads();
         this.pruner = pruner;
@@ -94,9 +102,16 @@ public final class Scan implements AutoCloseable {
         }
         List<Selection> found = new ArrayList<>();
         while ((isDrained() || pruner.isSmall()) && !pruner.isDone()) {
-            for (Pruner.Found some : pruner.nextWave()) {
-                found.add(some.selection());
-                backlog.add(staged(some.selection()));
+            for (Found some : pruner.nextWave()) {
+                Run run = policy.hasStatistics ? some.run().through(staging) : some.run();
+                some.matches().forEach(matches -> backlog.add(run, matches));
+                if (!some.rows().isEmpty()) {
+                    Selection rows = new Selection(run, some.rows());
+                    found.add(rows);
+                    backlog.add(rows);
+                    rowsFromRuns +=
+                            some.run().ref().isInline() ? 0 : some.rows().getLongCardinality();
+                }
             }
         }
         if (pruner.isSmall() && slowReads.areCommon()) {
@@ -119,17 +134,14 @@ public final class Scan implements AutoCloseable {
         }
     }
 
-    private Selection staged(Selection files) {
-        return new Selection(files.run().through(staging), files.rows());
-    }
-
     private boolean isDrained() {
         return backlog.rows() == 0 && ahead.isEmpty();
     }
 
-    /** Spreads a few files over the cores, and waits for all of them. */
+    /** Encodes a few files and waits. Only those that are costly to read are spread over the cores. */
     private void encodeNow() {
-        int most = policy.chunks(backlog.rows(), pruner.isSmall());
+        boolean costly = policy.hasStatistics || rowsFromRuns > FEW_ROWS_FROM_RUNS;
+        int most = costly ? policy.chunks(backlog.rows(), pruner.isSmall()) : 1;
         List<Chunk> chunks = newChunks(most, policy.filesPerChunk(backlog.rows(), most));
         pruner.inParallel(chunks.size(), i -> chunks.get(i).bytes.run());
         chunks.forEach(this::lend);

@@ -2,8 +2,11 @@ package dev.ledgerline.core.plan;
 
 import dev.ledgerline.core.condition.Rule;
 import dev.ledgerline.core.index.ColumnIndex;
+import dev.ledgerline.core.index.Matches;
+import dev.ledgerline.core.index.PartitionTest;
 import dev.ledgerline.core.index.Section;
 import dev.ledgerline.core.interval.FacetStreams;
+import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.Run;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -13,44 +16,70 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** One attempt to prune one section. For one thread. */
+/** One attempt to prune a whole run, or one section of a run that was too much at once. For one thread. */
 final class SectionPruner {
-    private final Section section;
-    private final IdentityHashMap<Rule, PlanTerm> terms;
-    private final Map<Rule, KeyTerm> keyTerms;
-    private final IndexUse indexUse;
-    private final PruneBuffers tools;
-    private int firstPart;
-    private int endPart;
-    private boolean postponed;
-    private long rowsExamined;
+    /** A condition may have thousands of terms, so beyond this their leaves are found again when they are needed. */
+    private static final int MOST_HELD_LEAVES = 1 << 14;
 
-    SectionPruner(
-            Section section,
+    /** What the attempts of one plan share. */
+    record Plan(
             IdentityHashMap<Rule, PlanTerm> terms,
             Map<Rule, KeyTerm> keyTerms,
             IndexUse indexUse,
-            PruneBuffers tools) {
+            SearchRoom room,
+            Runnable betweenSlices) {}
+
+    private final Section section;
+    private final Plan plan;
+    private final PruneBuffers tools;
+    private final List<Matches> entries = new ArrayList<>();
+    private int firstRow;
+    private int endRow;
+    private int heldLeaves;
+    private boolean postponed;
+    private boolean tooLarge;
+    private long rowsExamined;
+
+    SectionPruner(Section section, Plan plan, PruneBuffers tools) {
         this.section = section;
-        this.terms = terms;
-        this.keyTerms = keyTerms;
-        this.indexUse = indexUse;
+        this.plan = plan;
         this.tools = tools;
     }
 
-    /** The rows, dead or alive, that {@code rule} keeps; null if that needs more reading than is allowed now. */
+    /** The live files that {@code rule} keeps. Null if that needs more reading than is allowed now, or {@link #isTooLarge}. */
     @Nullable
-    RoaringBitmap prune(Rule rule, KeyRange range) {
+    Found prune(Rule rule, KeyRange range, int runNumber, RowMask dead) {
         Run run = section.run();
-        int first = Math.max(section.firstRow(), range.firstRow(run));
-        int end = first < section.endRow() ? Math.min(section.endRow(), range.endRow(run)) : first;
-        if (first >= end) {
-            return new RoaringBitmap();
+        firstRow = Math.max(section.firstRow(), range.firstRow(run));
+        endRow = firstRow < section.endRow() ? Math.min(section.endRow(), range.endRow(run)) : firstRow;
+        Probe probe = firstRow < endRow ? probe(rule) : Probe.NOTHING;
+        if (probe == Probe.NOTHING) {
+            return postponed ? null : new Found(runNumber, run, List.of(), new RoaringBitmap());
         }
-        firstPart = run.partOf(first);
-        endPart = run.partOf(end - 1) + 1;
-        RoaringBitmap kept = probe(rule).keep(RoaringBitmap.bitmapOfRange(first, end));
-        return postponed ? null : kept;
+        Matches all =
+                probe instanceof IndexProbe alone && endRow - firstRow == run.rows() ? alone.search(run.rows()) : null;
+        if (all != null) {
+            all.removeDead(dead);
+            return new Found(runNumber, run, List.of(all), live(all.takeUnlisted(), dead));
+        }
+        tooLarge = endRow - firstRow > Section.MOST_ROWS && probe.mostRows() > Section.MOST_ROWS;
+        if (tooLarge) {
+            return null;
+        }
+        RoaringBitmap kept = probe.keep(RoaringBitmap.bitmapOfRange(firstRow, endRow));
+        if (postponed) {
+            return null;
+        }
+        RoaringBitmap rows = live(kept, dead);
+        entries.forEach(matches -> matches.takeFrom(rows));
+        return new Found(runNumber, run, entries, rows);
+    }
+
+    private static RoaringBitmap live(RoaringBitmap rows, RowMask dead) {
+        if (!rows.isEmpty()) {
+            dead.removeFrom(rows);
+        }
+        return rows;
     }
 
     private Probe probe(Rule rule) {
@@ -59,22 +88,79 @@ final class SectionPruner {
         } else if (rule instanceof Rule.AnyOf any) {
             return probeAny(any.rules());
         } else if (rule instanceof Rule.Keyed keyed) {
-            return Objects.requireNonNull(keyTerms.get(rule)).probe(section.run(), () -> probe(keyed.withoutKeys()));
+            return Objects.requireNonNull(plan.keyTerms.get(rule))
+                    .probe(section.run(), () -> probe(keyed.withoutKeys()));
         }
-        PlanTerm term = Objects.requireNonNull(terms.get(rule));
-        return ContradictionProbe.around(TermProbe.of(term, this), section.run(), term.filter.streams());
+        return probeAll(List.of(rule));
     }
 
+    /** Terms with an index go first, since they need nothing of the run, and take the partition terms along. */
     private Probe probeAll(List<Rule> rules) {
-        List<Probe> probes = new ArrayList<>();
-        for (Rule rule : rules) {
-            Probe probe = probe(rule);
-            if (probe == Probe.NOTHING) {
-                return probe;
+        List<Probe> probes = new ArrayList<>(rules.size());
+        boolean[] covered = new boolean[rules.size()];
+        for (int i = 0; i < rules.size() && section.isWhole() && section.isWorthIndexing(); i++) {
+            PlanTerm term = covered[i] ? null : plan.terms.get(rules.get(i));
+            ColumnIndex index = term == null || followsAnother(term, rules) ? null : indexOf(term);
+            if (term != null && index != null) {
+                Probe probe = byIndex(term, index, rules, covered);
+                if (probe == Probe.NOTHING) {
+                    return probe;
+                }
+                probes.add(probe);
             }
-            probes.add(probe);
         }
-        return new Probe.AllOf(probes);
+        for (int i = 0; i < rules.size(); i++) {
+            if (!covered[i]) {
+                PlanTerm term = plan.terms.get(rules.get(i));
+                Probe probe = term == null ? probe(rules.get(i)) : byBlocks(term);
+                if (probe == Probe.NOTHING) {
+                    return probe;
+                }
+                probes.add(probe);
+            }
+        }
+        return probes.size() == 1 ? probes.get(0) : new Probe.AllOf(probes);
+    }
+
+    /** Whether this is a partition term that another term's index can test. */
+    private boolean followsAnother(PlanTerm term, List<Rule> rules) {
+        for (int i = 0; i < rules.size() && term.filter.partition() != null; i++) {
+            PlanTerm other = plan.terms.get(rules.get(i));
+            ColumnIndex index = other == null || other.filter.partition() != null ? null : indexOf(other);
+            if (index != null && index.holdsValuesFor(term.filter)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Probe byIndex(PlanTerm term, ColumnIndex index, List<Rule> rules, boolean[] covered) {
+        List<PlanTerm> together = new ArrayList<>();
+        List<PartitionTest> tests = new ArrayList<>();
+        for (int i = 0; i < rules.size(); i++) {
+            PlanTerm other = plan.terms.get(rules.get(i));
+            PartitionTest test = other == null || other == term ? null : index.testFor(other.filter);
+            if (test != null) {
+                if (test.passesNothing()) {
+                    return Probe.NOTHING;
+                }
+                tests.add(test);
+            }
+            if (test != null || other == term) {
+                together.add(other);
+                covered[i] = true;
+            }
+        }
+        return new IndexProbe(
+                term,
+                index,
+                tests,
+                this,
+                () -> new Probe.AllOf(together.stream().map(this::byBlocks).toList()));
+    }
+
+    private Probe byBlocks(PlanTerm term) {
+        return ContradictionProbe.around(TermProbe.of(term, this), section.run(), term.filter.streams());
     }
 
     private Probe probeAny(List<Rule> rules) {
@@ -85,7 +171,12 @@ final class SectionPruner {
                 probes.add(probe);
             }
         }
-        return probes.isEmpty() ? Probe.NOTHING : new Probe.AnyOf(probes);
+        return probes.isEmpty() ? Probe.NOTHING : probes.size() == 1 ? probes.get(0) : new Probe.AnyOf(probes);
+    }
+
+    private @Nullable ColumnIndex indexOf(PlanTerm term) {
+        ColumnIndex index = plan.indexUse.find(section.run(), term.filter.streams());
+        return index != null && !index.isDamaged() && index.canAnswer(term.filter.sieve()) ? index : null;
     }
 
     Section section() {
@@ -96,30 +187,50 @@ final class SectionPruner {
         return tools;
     }
 
+    Plan plan() {
+        return plan;
+    }
+
     int firstPart() {
-        return firstPart;
+        return section.run().partOf(firstRow);
     }
 
     int endPart() {
-        return endPart;
+        return section.run().partOf(endRow - 1) + 1;
     }
 
-    /** Null also once the attempt is void. */
-    @Nullable
-    ColumnIndex indexOf(FacetStreams streams) {
-        ColumnIndex index = postponed ? null : indexUse.find(section, streams);
-        postponed = postponed
-                || (index == null && section.isWorthIndexing() && indexUse.givesWayToBuilders(section, streams));
-        return index;
+    boolean mayHoldLeaves(int count) {
+        boolean may = count <= MOST_HELD_LEAVES - heldLeaves;
+        heldLeaves += may ? count : 0;
+        return may;
+    }
+
+    /** Those of these matches that are kept in the end need not be read from the run. */
+    void offerEntries(Matches matches) {
+        entries.add(matches);
+    }
+
+    /** Whether the run could have this index, and does not. If other plans are waiting for it, the attempt is void. */
+    boolean lacksIndex(FacetStreams streams) {
+        Run run = section.run();
+        boolean lacks = Section.whole(run).isWorthIndexing() && plan.indexUse.find(run, streams) == null;
+        postponed = postponed || (lacks && plan.indexUse.givesWayToBuilders(section, streams));
+        return lacks;
     }
 
     /** After the first refusal the attempt is void, and ends as soon as it can. */
     boolean mayReadWithoutIndex(FacetStreams streams, int rows) {
-        postponed = postponed || (section.isWorthIndexing() && !indexUse.tryCharge(streams, rows));
+        postponed = postponed || !plan.indexUse.tryCharge(streams, rows);
         return !postponed;
     }
 
-    void noteExamined(int rows) {
+    void noteReadWithoutIndex(FacetStreams streams, int rows) {
+        if (rows > 0 && !postponed) {
+            plan.indexUse.noteRead(section.run(), streams, rows);
+        }
+    }
+
+    void noteExamined(long rows) {
         rowsExamined += rows;
     }
 
@@ -132,9 +243,8 @@ final class SectionPruner {
         return postponed;
     }
 
-    void noteReadWithoutIndex(FacetStreams streams, int rows) {
-        if (section.isWorthIndexing() && rows > 0 && !postponed) {
-            indexUse.noteRead(section, streams, rows);
-        }
+    /** Whether so much of the run may be read or kept that it must be pruned a section at a time. */
+    boolean isTooLarge() {
+        return tooLarge;
     }
 }

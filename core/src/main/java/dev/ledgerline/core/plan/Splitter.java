@@ -43,12 +43,12 @@ final class Splitter {
     long survey(int ranges) {
         long mostSamples = Math.min((long) ranges * SAMPLES_PER_RANGE, Math.max(AMPLE_SAMPLES, 4L * ranges));
         while (!pruner.isDone()) {
-            List<Pruner.Found> wave = pruner.nextWave();
+            List<Found> wave = pruner.nextWave();
             while (pruner.filesFound() / stride > mostSamples) {
                 stride *= 2;
                 sample = everyNth(sample, 2, 0);
             }
-            sample.addAll(everyNth(wave.stream().map(Pruner.Found::selection).toList(), stride, seen));
+            sample.addAll(everyNth(wave.stream().map(Found::selection).toList(), stride, seen));
             seen = pruner.filesFound();
         }
         return seen;

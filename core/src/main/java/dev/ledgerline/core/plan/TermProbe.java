@@ -1,44 +1,22 @@
 package dev.ledgerline.core.plan;
 
-import dev.ledgerline.core.index.ColumnIndex;
-import dev.ledgerline.core.index.Leaves;
 import dev.ledgerline.core.interval.FacetReader;
 import dev.ledgerline.core.interval.Verdict;
 import dev.ledgerline.core.run.Part;
 import dev.ledgerline.core.run.Prefetch;
 import dev.ledgerline.core.run.Run;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
-/**
- * One term on one section: answered by the parts' bounds if they decide, else by the index or the blocks, whichever is
- * cheaper.
- */
+/** One term on one section, answered by the parts' bounds if they decide, and otherwise by the blocks. */
 final class TermProbe implements Probe {
-    /** Reading and testing a block takes about as long as this many leaves of an index. */
-    private static final int LEAVES_PER_BLOCK = 16;
-
-    /** The same for a block of numbers of which only a few rows are tested. */
-    private static final int LEAVES_PER_SPARSE_BLOCK = 3;
-
-    /** An index is local, where blocks may have to be fetched. */
-    private static final int LEAVES_PER_REQUEST = 1024;
-
-    /** A condition may have thousands of terms, so a longer list is found again when it is needed. */
-    private static final int MOST_HELD_LEAVES = 32;
-
-    private static final int NO_INDEX = -1;
-    private static final int NOT_ASKED = -2;
-
     private final PlanTerm term;
     private final SectionPruner section;
     private final Run run;
     private final Verdict[] parts;
     private long undecidedRows;
     private long passingRows;
-    private int leafCount = NOT_ASKED;
-    private @Nullable Leaves heldLeaves;
+    private boolean lacksIndex;
     private int rowsRead;
 
     private TermProbe(PlanTerm term, SectionPruner section) {
@@ -68,71 +46,15 @@ final class TermProbe implements Probe {
 
     @Override
     public long mostRows() {
-        int count = leafCount(MOST_HELD_LEAVES);
-        return Math.min(undecidedRows + passingRows, count == NO_INDEX ? Long.MAX_VALUE : Leaves.mostRows(count));
-    }
-
-    private int leafCount(int mostHeld) {
-        if (leafCount == NOT_ASKED) {
-            Leaves found = undecidedRows == 0 ? null : findLeaves();
-            leafCount = found == null ? NO_INDEX : found.count();
-            heldLeaves = leafCount <= mostHeld ? found : null;
-        }
-        return leafCount;
-    }
-
-    private @Nullable Leaves findLeaves() {
-        ColumnIndex index = section.indexOf(term.filter.streams());
-        return index == null ? null : section.tools().index.findLeaves(index, term.filter.sieve());
+        return undecidedRows + passingRows;
     }
 
     @Override
     public RoaringBitmap keep(RoaringBitmap candidates) {
-        boolean search = leafCount(Integer.MAX_VALUE) != NO_INDEX
-                && leafCount
-                        <= leavesPerBlock(candidates) * mostBlocksToRead(candidates)
-                                + (run.isRemote() ? LEAVES_PER_REQUEST : 0);
-        if (section.isPostponed()) {
-            return new RoaringBitmap();
-        }
-        RoaringBitmap passed = search ? searchIndex() : null;
-        heldLeaves = null;
-        if (passed == null) {
-            passed = readParts(candidates);
-        }
+        lacksIndex = undecidedRows > 0 && section.lacksIndex(term.filter.streams());
+        RoaringBitmap passed = readParts(candidates);
         passed.and(candidates);
         return passed;
-    }
-
-    /** Null if the index has turned out to be gone or damaged. */
-    private @Nullable RoaringBitmap searchIndex() {
-        Leaves leaves = heldLeaves == null ? findLeaves() : heldLeaves;
-        RoaringBitmap passed = leaves == null ? null : section.tools().index.readRows(leaves, section.section());
-        if (passed == null) {
-            leafCount = NO_INDEX;
-        } else {
-            term.indexesUsed.incrementAndGet();
-            term.indexPagesRead.addAndGet(leafCount);
-            section.noteExamined(Leaves.mostRows(leafCount));
-        }
-        return passed;
-    }
-
-    /** A block's rows each search the whole of a long list, where a leaf's meet one or two of its values. */
-    private int leavesPerBlock(RoaringBitmap candidates) {
-        boolean few = candidates.getLongCardinality() * FacetReader.MOST_BLOCK_ROWS
-                <= undecidedRows * FacetReader.FEW_ROWS / 2;
-        if (few && !term.filter.streams().hasByteKeys()) {
-            return LEAVES_PER_SPARSE_BLOCK;
-        }
-        int searchSteps =
-                Integer.SIZE - Integer.numberOfLeadingZeros(term.filter.sieve().steps());
-        return LEAVES_PER_BLOCK * (1 + searchSteps / 2);
-    }
-
-    private long mostBlocksToRead(RoaringBitmap candidates) {
-        long rows = Math.min(undecidedRows, candidates.last() - candidates.first());
-        return Math.min(candidates.getCardinality(), 1 + rows / FacetReader.MOST_BLOCK_ROWS);
     }
 
     private RoaringBitmap readParts(RoaringBitmap candidates) {
@@ -152,7 +74,7 @@ final class TermProbe implements Probe {
         }
         term.rowsRead.addAndGet(rowsRead);
         section.noteExamined(rowsRead);
-        if (leafCount == NO_INDEX) {
+        if (lacksIndex) {
             section.noteReadWithoutIndex(term.filter.streams(), rowsRead);
         }
         return passed;
@@ -189,7 +111,7 @@ final class TermProbe implements Probe {
                 passed.add(first, first + rows);
             } else if (blocks[block] == Verdict.SOME
                     && candidates.intersects(first, first + rows)
-                    && (leafCount != NO_INDEX || section.mayReadWithoutIndex(term.filter.streams(), rows))) {
+                    && (!lacksIndex || section.mayReadWithoutIndex(term.filter.streams(), rows))) {
                 readRows(part, block, candidates, passed);
                 read++;
             }

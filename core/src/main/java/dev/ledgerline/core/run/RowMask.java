@@ -1,9 +1,12 @@
 package dev.ledgerline.core.run;
 
+import java.util.Arrays;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The dead rows of a run. Immutable and thread-safe. It may read the store, so ask only when there are candidates. */
 public interface RowMask {
+    int STRUCK_OUT = -1;
+
     RowMask NONE = of(new RoaringBitmap());
 
     /** A mask over a bitmap that no one changes afterwards. */
@@ -33,4 +36,20 @@ public interface RowMask {
 
     /** The dead rows in {@code [fromRow, toRow)}, numbered as in the run. The caller must not change the result. */
     RoaringBitmap within(int fromRow, int toRow);
+
+    /** Replaces each dead one among {@code rows[0, count)}, which are in no order, by {@link #STRUCK_OUT}. */
+    default void strikeOut(int[] rows, int count) {
+        RoaringBitmap live = RoaringBitmap.bitmapOfUnordered(Arrays.copyOf(rows, count));
+        removeFrom(live);
+        for (int i = 0; i < count; i++) {
+            rows[i] = live.contains(rows[i]) ? rows[i] : STRUCK_OUT;
+        }
+    }
+
+    /** Whether it can be asked without waiting for the store. */
+    default boolean isLoaded() {
+        return true;
+    }
+
+    default void load() {}
 }

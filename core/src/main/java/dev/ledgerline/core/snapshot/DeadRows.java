@@ -103,7 +103,7 @@ public record DeadRows(
 
         private Cache.Loaded<SavedRows> loaded(Storage storage, byte[] object) {
             RoaringBitmap rows = decode(object);
-            return new Cache.Loaded<>(new SavedRows.Whole(rows), () -> {
+            return new Cache.Loaded<>(new WholeRows(rows), () -> {
                 BitmapSlices.Source near = near(storage.store(), object);
                 return near == null ? null : BitmapSlices.of(object, rows, near);
             });
@@ -214,6 +214,32 @@ public record DeadRows(
             rows.andNot(recent);
             if (saved != null && !rows.isEmpty()) {
                 rows.andNot(saved.among(rows, storage));
+            }
+        }
+
+        @Override
+        public void strikeOut(int[] rows, int count) {
+            if (saved != null) {
+                if (!(saved.open(storage) instanceof WholeRows whole)) {
+                    RowMask.super.strikeOut(rows, count);
+                    return;
+                }
+                whole.strikeOut(rows, count);
+            }
+            for (int i = 0; i < count && !recent.isEmpty(); i++) {
+                rows[i] = recent.contains(rows[i]) ? STRUCK_OUT : rows[i];
+            }
+        }
+
+        @Override
+        public boolean isLoaded() {
+            return saved == null || storage.resources().cache().peekCostly(saved) != null;
+        }
+
+        @Override
+        public void load() {
+            if (saved != null) {
+                saved.load(storage);
             }
         }
 

@@ -10,17 +10,4 @@ interface SavedRows {
     RoaringBitmap among(RoaringBitmap rows);
 
     long retainedBytes();
-
-    /** All of it. */
-    record Whole(RoaringBitmap dead) implements SavedRows {
-        @Override
-        public RoaringBitmap among(RoaringBitmap rows) {
-            return RoaringBitmap.and(dead, rows);
-        }
-
-        @Override
-        public long retainedBytes() {
-            return dead.getLongSizeInBytes();
-        }
-    }
 }

@@ -2,8 +2,9 @@ package dev.ledgerline.core.interval;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.run.ByteSink;
+import dev.ledgerline.core.run.ByteSource;
 import dev.ledgerline.core.run.BytesVector;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -18,21 +19,44 @@ class ByteIntervalsTest {
     private final Random random = new Random(1);
 
     @Test
-    void aPageGivesBackTheKeysThatWereWritten() {
-        ByteIntervals reused = new ByteIntervals();
+    void packedKeysPassExactlyTheStepsThatPlainOnesDo() {
+        PackedIntervals packed = PackedIntervals.create(true);
         for (int round = 0; round < ROUNDS; round++) {
-            ByteIntervals written = randomIntervals();
-            ByteBuffer page = ByteBuffer.allocate(written.mostEncodedBytes());
-            written.writeTo(page);
-            int length = page.position();
-            ByteIntervals read = round % 2 == 0 ? reused : new ByteIntervals();
+            ByteIntervals plain = randomIntervals();
+            ByteSink page = new ByteSink(0);
+            plain.pack(page);
+            page.reserve(ByteSource.SLACK_BYTES);
+            ByteSource in = new ByteSource().wrap(page.bytes, 0, page.size);
 
-            read.readFrom(page.clear(), written.size());
+            packed.open(in, plain.size());
 
-            assertThat(page.position()).isEqualTo(length);
-            assertThat(ends(read, 0)).isEqualTo(ends(written, 0));
-            assertThat(ends(read, 1)).isEqualTo(ends(written, 1));
+            assertThat(in.remaining()).isZero();
+            for (int search = 0; search < 10; search++) {
+                int steps = 1 + random.nextInt(3);
+                ByteSieve sieve = new ByteSieve(keysNear(plain, steps), keysNear(plain, steps), 0, steps);
+                int[] passed = new int[plain.size()];
+                int[] expected = Arrays.copyOf(passed, sieve.select(plain, passed));
+                assertThat(Arrays.copyOf(passed, packed.select(sieve, passed))).isEqualTo(expected);
+                if (expected.length > 0) {
+                    int count = packed.within(expected[0], sieve).select(plain, passed);
+                    assertThat(Arrays.copyOf(passed, count)).contains(expected[0]);
+                }
+            }
         }
+    }
+
+    /** Ascending keys that equal an end, or are a little shorter or longer. */
+    private byte[][] keysNear(ByteIntervals intervals, int count) {
+        byte[][] keys = new byte[count][];
+        for (int i = 0; i < count; i++) {
+            int end = random.nextInt(2 * intervals.size());
+            int length = Math.max(1, intervals.length(end) - random.nextInt(2));
+            keys[i] = extended(
+                    Arrays.copyOfRange(intervals.data, intervals.starts[end], intervals.starts[end] + length), 1);
+            keys[i][0] = ByteIntervals.KEY;
+        }
+        Arrays.sort(keys, Arrays::compareUnsigned);
+        return keys;
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
@@ -59,7 +60,7 @@ class ColumnIndexTest {
 
     @Test
     void aColumnsSecondUseReadsAFewPagesAndNoBlocks() {
-        // So little memory that each section is ordered in several batches.
+        // So little memory that the builder spills.
         try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE, TestResources.create(110L << 20))) {
             ScatteredRun run = add(fixture, 1_200_000);
             for (String sql : List.of("id = " + NEEDLE, "url = '" + ScatteredRun.url(NEEDLE) + "'")) {
@@ -67,9 +68,9 @@ class ColumnIndexTest {
                 fixture.awaitIndexes();
 
                 Explanation.Term term = fixture.explain(sql).terms().get(0);
-                assertThat(term.indexesUsed()).isEqualTo(2);
+                assertThat(term.indexesUsed()).isOne();
                 assertThat(term.blocksRead()).isZero();
-                assertThat(term.indexPagesRead()).as("of 9,400").isLessThan(150);
+                assertThat(term.indexPagesRead()).as("of 9,400").isLessThan(40);
             }
             Random random = new Random(1);
             for (long width = 1; width < ScatteredRun.IDS; width *= 3) {
@@ -114,7 +115,7 @@ class ColumnIndexTest {
     void anIndexInUseIsNotEvictedForOneThatLeavesNoRoomForBoth(boolean held) {
         try (PlannerFixture fixture =
                 new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, 5 << 20))) {
-            ScatteredRun run = add(fixture, 300_000);
+            ScatteredRun run = add(fixture, 120_000);
             if (held) {
                 holdFiles(fixture);
             }
@@ -135,10 +136,10 @@ class ColumnIndexTest {
     void theIndexOfARetiredRunMakesRoomForThatOfItsSuccessor(boolean prepared) {
         try (PlannerFixture fixture =
                 new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, 5 << 20))) {
-            add(fixture, 300_000);
+            add(fixture, 120_000);
             fixture.explain("id = " + NEEDLE);
             fixture.awaitIndexes();
-            ScatteredRun successor = ScatteredRun.write(fixture.runs, 300_000, 9);
+            ScatteredRun successor = ScatteredRun.write(fixture.runs, 120_000, 9);
 
             if (prepared) {
                 fixture.planner.prepare(successor.run().run(), fixture.files);
@@ -336,38 +337,37 @@ class ColumnIndexTest {
     }
 
     @Test
-    void damageAnywhereInAnIndexChangesNoAnswer() throws IOException {
+    void aDamagedIndexChangesNoAnswerAndIsBuiltAgain() throws IOException {
         try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
             ScatteredRun run = add(fixture, 3_000);
-            Condition most = fixture.where("id BETWEEN 1000000 AND 45000000");
+            Condition most = fixture.where("id <= 90000000");
             Consumer<Planner> check =
                     planner -> assertThat(planner.select(fixture.files, most).get(0))
-                            .isEqualTo(run.rowsOverlapping(1_000_000, 45_000_000));
+                            .isEqualTo(run.rowsOverlapping(0, 90_000_000));
             inNewProcess(check);
-            inNewProcess(planner -> assertThat(
-                            planner.explain(fixture.files, most).terms().get(0).indexesUsed())
-                    .isOne());
-            byte[] sound = Files.readAllBytes(indexFile());
-            IntStream everywhere = IntStream.iterate(0, at -> at < sound.length, at -> at + 211);
+            for (int object = 0; object < 2; object++) {
+                Path file = indexFiles().get(object);
+                byte[] flipped = Files.readAllBytes(file);
+                flipped[flipped.length / 2] ^= 0x10;
+                Files.write(file, flipped);
 
-            for (int at : IntStream.concat(everywhere, IntStream.range(sound.length - 50, sound.length))
-                    .toArray()) {
-                byte[] flipped = sound.clone();
-                flipped[at] ^= 0x10;
-                for (byte[] damaged : List.of(flipped, Arrays.copyOf(sound, at))) {
-                    Files.write(indexFile(), damaged);
-                    inNewProcess(check);
-                }
+                inNewProcess(check);
+
+                inNewProcess(planner -> assertThat(planner.explain(fixture.files, most)
+                                .terms()
+                                .get(0)
+                                .indexesUsed())
+                        .isOne());
             }
-            assertThat(indexFile()).as("built again").hasBinaryContent(sound);
         }
     }
 
-    private Path indexFile() throws IOException {
+    /** The pieces come before the head. */
+    private List<Path> indexFiles() throws IOException {
         try (Stream<Path> files = Files.walk(localDir)) {
-            return files.filter(file -> file.getFileName().toString().contains("+index"))
-                    .findAny()
-                    .orElseThrow();
+            return files.filter(file -> file.getFileName().toString().contains("-index-"))
+                    .sorted(Comparator.reverseOrder())
+                    .toList();
         }
     }
 

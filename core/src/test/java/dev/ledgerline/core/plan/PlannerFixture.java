@@ -38,6 +38,8 @@ import java.util.stream.Stream;
 final class PlannerFixture implements AutoCloseable {
     static final long HEAP_BYTES = 256L << 20;
 
+    private static final String PATH_START = "{\"add\":{\"path\":\"";
+
     final TableDefinition table;
     final MemoryStore store = new MemoryStore();
     final Resources resources;
@@ -106,6 +108,16 @@ final class PlannerFixture implements AutoCloseable {
         return paths.stream().sorted().toList();
     }
 
+    /** The same as a reply lists them, which takes entries from indexes where it can. */
+    List<String> reply(String sql) {
+        return new String(joined(chunks(sql, PlanFormat.jsonLines(table, 1, false))), UTF_8)
+                .lines()
+                .filter(line -> line.startsWith(PATH_START))
+                .map(line -> line.substring(PATH_START.length(), line.indexOf('"', PATH_START.length())))
+                .sorted()
+                .toList();
+    }
+
     Explanation explain(String sql) {
         return planner.explain(files, where(sql));
     }
@@ -140,7 +152,7 @@ final class PlannerFixture implements AutoCloseable {
     void crowdInOn(String sql) {
         FacetStreams streams = Filter.of((Rule.Term) where(sql).rule()).streams();
         Indexer indexer = planner.context.indexer;
-        files.forEach(run -> indexer.requestAll(streams, Section.of(run.run())));
+        files.forEach(run -> indexer.requestAll(streams, List.of(Section.whole(run.run()))));
         var unused = indexer.hurry(streams);
     }
 

@@ -147,6 +147,7 @@ class PruningPropertyTest {
             List<String> plan = fixture.plan(condition.sql());
             Set<String> planned = new HashSet<>(plan);
             assertThat(plan).as(condition.sql()).hasSameSizeAs(planned);
+            assertThat(fixture.reply(condition.sql())).as(condition.sql()).isEqualTo(plan);
             int expected = 0;
             for (ModelFile file : live) {
                 boolean kept = planned.contains(file.path());

@@ -1,0 +1,118 @@
+package dev.ledgerline.core.index;
+
+import dev.ledgerline.core.interval.PackedIntervals;
+import dev.ledgerline.core.interval.Sieve;
+import dev.ledgerline.core.run.ByteSink;
+import dev.ledgerline.core.run.ByteSource;
+import dev.ledgerline.core.run.EntryBatch;
+import dev.ledgerline.core.run.LittleEndian;
+import dev.ledgerline.core.run.PackedNumbers;
+import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.ShortBytes;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads leaves where they lie. A leaf has what a search needs, which are intervals, row numbers and partition ids, and
+ * then the entries. All are packed columns, so any one entry can be read alone. For one thread.
+ */
+final class Leaf {
+    static final int MOST_ENTRIES = 128;
+
+    /** An entry's flags lie below the code of its partition values. */
+    static final int FLAG_BITS = Integer.bitCount(RowBatch.ALL_FLAGS);
+
+    /** The places in the leaf of the entries that the last search found. */
+    final int[] places = new int[MOST_ENTRIES];
+
+    /** Their rows in the run. */
+    final int[] rows = new int[MOST_ENTRIES];
+
+    private final PackedNumbers[] partitionIds = new PackedNumbers[PartitionColumn.MOST_COLUMNS];
+    private final ByteSink partitionValues = new ByteSink(0);
+
+    /** Counts the entries that pass. Without a sieve, all intervals do. */
+    int search(
+            ByteSource in,
+            PackedIntervals keys,
+            @Nullable Sieve sieve,
+            int partitionColumns,
+            List<PartitionTest> tests) {
+        int count = in.readCount(MOST_ENTRIES);
+        keys.open(in, count);
+        int found = sieve == null ? all(count) : keys.select(sieve, places);
+        if (found == 0) {
+            return 0;
+        }
+        PackedNumbers allRows = PackedNumbers.readFrom(in, count);
+        for (int column = 0; column < partitionColumns && !tests.isEmpty(); column++) {
+            partitionIds[column] = PackedNumbers.readFrom(in, count);
+        }
+        for (PartitionTest test : tests) {
+            found = keep(partitionIds[test.column()], test.passingIds(), found);
+        }
+        for (int i = 0; i < found; i++) {
+            rows[i] = (int) allRows.get(places[i]);
+        }
+        return found;
+    }
+
+    private int all(int count) {
+        for (int i = 0; i < count; i++) {
+            places[i] = i;
+        }
+        return count;
+    }
+
+    private int keep(PackedNumbers ids, BitSet passing, int count) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            places[kept] = places[i];
+            kept += passing.get((int) ids.get(places[i])) ? 1 : 0;
+        }
+        return kept;
+    }
+
+    /** Adds the entries at {@code chosen[from, to)}, whose rows are at the same places of {@code chosenRows}. */
+    void readEntries(
+            ByteSource in, TextShapes shapes, byte[] chosen, int[] chosenRows, int from, int to, EntryBatch into) {
+        byte[] page = in.bytes;
+        int count = in.readCount(MOST_ENTRIES);
+        int end = in.limit - Integer.BYTES;
+        in.skip((long) end - LittleEndian.getInt(page, end) - in.position);
+        PackedNumbers sizes = PackedNumbers.readFrom(in, count);
+        PackedNumbers times = PackedNumbers.readFrom(in, count);
+        PackedNumbers pathCodes = PackedNumbers.readFrom(in, count);
+        PackedNumbers partitionCodes = PackedNumbers.readFrom(in, count);
+        int meanBytes = in.readCount(in.remaining());
+        PackedNumbers offsets = PackedNumbers.readFrom(in, count);
+        int lastCode = -1;
+        int lastStart = 0;
+        int partition = 0;
+        for (int i = from; i < to; i++) {
+            int place = chosen[i];
+            int pathCode = (int) pathCodes.get(place);
+            int pathStart = in.position + place * meanBytes + (int) offsets.get(place);
+            int codeAndFlags = (int) partitionCodes.get(place);
+            int code = codeAndFlags >>> FLAG_BITS;
+            int start = pathStart + shapes.packedBytes(pathCode);
+            int bytes = shapes.packedBytes(code);
+            if (code != lastCode || ShortBytes.sharedPrefix(page, start, bytes, page, lastStart, bytes) < bytes) {
+                partition = partitionIdOf(shapes, code, page, start, into);
+                lastCode = code;
+                lastStart = start;
+            }
+            int flags = codeAndFlags & RowBatch.ALL_FLAGS;
+            int at = into.add(
+                    chosenRows[i], shapes.length(pathCode), sizes.get(place), times.get(place), flags, partition);
+            shapes.unpack(pathCode, page, pathStart, into.pathBytes(), at);
+        }
+    }
+
+    private int partitionIdOf(TextShapes shapes, int code, byte[] page, int start, EntryBatch batch) {
+        partitionValues.reserve(shapes.length(code) + Long.BYTES);
+        shapes.unpack(code, page, start, partitionValues.bytes, 0);
+        return batch.partitionIdOf(partitionValues.bytes, 0, shapes.length(code));
+    }
+}

@@ -1,0 +1,132 @@
+package dev.ledgerline.core.index;
+
+import dev.ledgerline.core.cache.BlockCache;
+import dev.ledgerline.core.cache.CachedObject;
+import dev.ledgerline.core.run.ByteSource;
+import dev.ledgerline.core.run.LittleEndian;
+import dev.ledgerline.core.store.Span;
+import dev.ledgerline.core.store.Store;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects that hold an index's pages. Each build names and salts them with a random number of its own, so no name is
+ * used twice, and no page passes for one of another index or another place. Thread-safe.
+ */
+final class Pieces {
+    private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+
+    private final Store store;
+    private final String headName;
+    private final long nonce;
+    private final List<Integer> sizes;
+    private final List<String> names;
+
+    /** The head, in which the pages lie if there are no pieces. */
+    private final byte[] head;
+
+    private final int inlineStart;
+
+    /** Finding an object's local copy costs as much as reading a page. A race does no harm. */
+    private final @Nullable CachedObject[] cached;
+
+    Pieces(Store store, String headName, ByteSource in) {
+        this.store = store;
+        this.headName = headName;
+        this.nonce = in.readLong();
+        this.sizes = IndexHead.readList(in, size -> size.readCount(Integer.MAX_VALUE));
+        this.names = IntStream.range(0, sizes.size())
+                .mapToObj(piece -> name(headName, nonce, piece))
+                .toList();
+        this.head = in.bytes;
+        this.inlineStart = in.skip(in.readCount(in.remaining()));
+        this.cached = new CachedObject[sizes.size()];
+    }
+
+    static String name(String headName, long nonce, int piece) {
+        return headName + "-" + HexFormat.of().toHexDigits(nonce) + "-" + piece;
+    }
+
+    static int checksum(byte[] bytes, int start, int length) {
+        CRC32C sum = new CRC32C();
+        sum.update(bytes, start, length);
+        return (int) sum.getValue();
+    }
+
+    static int salt(long nonce, long address) {
+        return (int) (((nonce + address) * GOLDEN) >>> Integer.SIZE);
+    }
+
+    List<String> names() {
+        return names;
+    }
+
+    long storedBytes() {
+        return sizes.stream().mapToLong(Integer::longValue).sum();
+    }
+
+    /** @param fromStore whether a kept copy will not do */
+    void read(int piece, int offset, byte[] into, int length, boolean fromStore) {
+        if (names.isEmpty()) {
+            System.arraycopy(head, inlineStart + offset, into, 0, length);
+            return;
+        }
+        CachedObject near = fromStore ? null : cached(piece);
+        if (near == null) {
+            store.read(names.get(piece), offset, into, 0, length);
+        } else {
+            near.read(offset, into, 0, length);
+        }
+    }
+
+    boolean isSound(long address, byte[] bytes, int start) {
+        int length = Pages.lengthOf(address) - Integer.BYTES;
+        return (checksum(bytes, start, length) ^ salt(nonce, address)) == LittleEndian.getInt(bytes, start + length);
+    }
+
+    String nameOf(int piece) {
+        return names.isEmpty() ? headName : names.get(piece);
+    }
+
+    void distrust(int piece) {
+        store.distrust(nameOf(piece));
+    }
+
+    /** Whether no read costs a request. */
+    boolean areLocal() {
+        for (int piece = 0; piece < cached.length && store instanceof BlockCache; piece++) {
+            if (!Objects.requireNonNull(cached(piece)).isKept()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean keepLocally(String owner) {
+        return IntStream.range(0, cached.length).allMatch(piece -> {
+            CachedObject near = cached(piece);
+            return near == null || near.keep(owner, () -> List.of(new Span(0, sizes.get(piece))), null);
+        });
+    }
+
+    /** Adds the page's place, if a request may be needed for it. */
+    void locate(long address, List<CachedObject.Range> ranges) {
+        CachedObject near = names.isEmpty() ? null : cached(Pages.pieceOf(address));
+        if (near != null && !near.isKept()) {
+            ranges.add(new CachedObject.Range(near, new Span(Pages.offsetOf(address), Pages.lengthOf(address))));
+        }
+    }
+
+    private @Nullable CachedObject cached(int piece) {
+        CachedObject known = cached[piece];
+        if (store instanceof BlockCache blocks && (known == null || known.isRetired())) {
+            known = blocks.object(names.get(piece));
+            cached[piece] = known;
+        }
+        return known;
+    }
+}
