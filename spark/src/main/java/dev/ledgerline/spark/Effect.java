@@ -75,10 +75,14 @@ record Effect(
         if (read == null) {
             return named;
         }
-        String where = read.where();
-        boolean fits = where != null && where.getBytes(UTF_8).length <= LONGEST_STATED_CONDITION_BYTES;
         return named.withReadVersion(read.oldest())
-                .withWhere(fits ? where : null)
+                .withWhere(Read.both(ifShort(read.where()), ifShort(read.keys())))
                 .withSerializable(isSerializable);
+    }
+
+    private static @Nullable String ifShort(@Nullable String condition) {
+        return condition != null && condition.getBytes(UTF_8).length <= LONGEST_STATED_CONDITION_BYTES
+                ? condition
+                : null;
     }
 }

@@ -16,16 +16,28 @@ import org.jspecify.annotations.Nullable;
  * The files of one plan, as the driver knows them: a count and some key ranges.
  *
  * @param where the condition; null is all files
+ * @param keys a condition of key sets that narrows it, if any
  * @param files how many the plan holds, before {@code groups} narrows it
  */
-record FileSelection(TableRef table, @Nullable String where, long files, List<Split> splits, FileGroups groups) {
+record FileSelection(
+        TableRef table,
+        @Nullable String where,
+        @Nullable String keys,
+        long files,
+        List<Split> splits,
+        FileGroups groups) {
     /** An executor holds one task's files in memory. */
     private static final int MOST_FILES_PER_TASK = 5000;
 
     private static final int TASKS_PER_CORE = 3;
 
     static FileSelection plan(TableRef table, @Nullable String where, CaseInsensitiveStringMap options) {
-        PlanRequest request = PlanRequest.where(where).at(At.version(table.version()));
+        return plan(table, where, null, options);
+    }
+
+    static FileSelection plan(
+            TableRef table, @Nullable String where, @Nullable String keys, CaseInsensitiveStringMap options) {
+        PlanRequest request = PlanRequest.where(Read.both(where, keys)).at(At.version(table.version()));
         int filesPerTask = options.getInt("filesPerTask", MOST_FILES_PER_TASK);
         SplitPlan plan = table.client().splits(request, filesPerTask);
         long tasks =
@@ -33,11 +45,11 @@ record FileSelection(TableRef table, @Nullable String where, long files, List<Sp
         if (!options.containsKey("filesPerTask") && plan.splits().size() < Math.min(tasks, plan.files())) {
             plan = table.client().splits(request, (int) ((plan.files() + tasks - 1) / tasks));
         }
-        return new FileSelection(table, where, plan.files(), plan.splits(), FileGroups.ALL);
+        return new FileSelection(table, where, keys, plan.files(), plan.splits(), FileGroups.ALL);
     }
 
     FileSelection narrowedTo(IntStream someGroups) {
-        return new FileSelection(table, where, files, splits, groups.narrowedTo(someGroups));
+        return new FileSelection(table, where, keys, files, splits, groups.narrowedTo(someGroups));
     }
 
     List<Slice> slices() {
@@ -45,14 +57,15 @@ record FileSelection(TableRef table, @Nullable String where, long files, List<Sp
             return List.of();
         }
         return splits.stream()
-                .map(split -> new Slice(table, where, split.from(), split.to(), groups))
+                .map(split -> new Slice(table, Read.both(where, keys), split.from(), split.to(), groups))
                 .toList();
     }
 
     /** Streams the plan to add up its sizes. */
     long sizeInBytes() {
         long bytes = 0;
-        try (Plan plan = table.client().plan(PlanRequest.where(where).at(At.version(table.version())))) {
+        try (Plan plan =
+                table.client().plan(PlanRequest.where(Read.both(where, keys)).at(At.version(table.version())))) {
             for (DataFile file : plan) {
                 bytes += file.size();
             }

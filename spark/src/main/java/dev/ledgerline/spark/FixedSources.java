@@ -13,6 +13,7 @@ import org.apache.spark.sql.catalyst.QueryPlanningTracker;
 import org.apache.spark.sql.catalyst.expressions.Exists;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.SubExprUtils;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.optimizer.ComputeCurrentTime;
@@ -48,19 +49,24 @@ final class FixedSources {
     private record Part(ExprId subquery, int number) {}
 
     private final SparkSession session;
-    private final Rewrite rewrite;
+    private final Command command;
     private final Map<Part, LogicalRDD> kept = new HashMap<>();
     private boolean copiesAgree = true;
 
-    FixedSources(SparkSession session, Rewrite rewrite) {
+    FixedSources(SparkSession session, Command command) {
         this.session = session;
-        this.rewrite = rewrite;
+        this.command = command;
     }
 
     /** The analyzed statement, with kept rows in place of what might vary. */
-    LogicalPlan fix(LogicalPlan statement) {
+    LogicalPlan fix(LogicalPlan statement, Rewrite rewrite) {
         // What runs first must see the same current_timestamp() as the rest.
-        return fixWithin(ComputeCurrentTime.apply(statement), List.of());
+        return fixWithin(ComputeCurrentTime.apply(statement), rewrite, List.of());
+    }
+
+    /** The same for a source that stands alone. */
+    LogicalPlan fixWhole(LogicalPlan source) {
+        return Repeatable.isPlan(source) ? source : rowsOf(source, new Part(NamedExpression.newExprId(), 0), List.of());
     }
 
     boolean keepsRows() {
@@ -76,11 +82,11 @@ final class FixedSources {
         kept.values().forEach(rows -> rows.rdd().unpersist(false));
     }
 
-    private LogicalPlan fixWithin(LogicalPlan plan, List<CTERelationDef> named) {
+    private LogicalPlan fixWithin(LogicalPlan plan, Rewrite rewrite, List<CTERelationDef> named) {
         if (plan instanceof ReplaceData write && rewrite.equals(write.operation())) {
-            return rewrite.command() == Command.MERGE ? fixSource(write, named) : fixCondition(write, named);
+            return command == Command.MERGE ? fixSource(write, named) : fixCondition(write, named);
         }
-        return plan.mapChildren(child -> fixWithin(child, visibleIn(plan, named)));
+        return plan.mapChildren(child -> fixWithin(child, rewrite, visibleIn(plan, named)));
     }
 
     private static List<CTERelationDef> visibleIn(LogicalPlan plan, List<CTERelationDef> outer) {
@@ -123,7 +129,7 @@ final class FixedSources {
     }
 
     private LogicalPlan fixCondition(ReplaceData write, List<CTERelationDef> named) {
-        if (rewrite.command() == Command.UPDATE
+        if (command == Command.UPDATE
                 && SubqueryExpression.hasSubquery(write.condition())
                 && Repeatable.callsUsersCode(write.condition())) {
             throw LedgerlineException.badRequest(
@@ -170,7 +176,7 @@ final class FixedSources {
     }
 
     private void acceptVarying(LogicalPlan part) {
-        if (rewrite.command() == Command.UPDATE) {
+        if (command == Command.UPDATE) {
             throw LedgerlineException.badRequest(
                     "Spark would run this UPDATE's correlated subquery several times, and its "
                             + part.nodeName()
@@ -209,16 +215,19 @@ final class FixedSources {
     }
 
     private LogicalRDD run(LogicalPlan part) {
-        // Not refreshed, so that it reads its tables at the versions that the statement has.
-        QueryExecution query = new QueryExecution(
+        return (LogicalRDD) new Dataset<Row>(query(session, part), () -> Encoders.row(part.schema()))
+                .localCheckpoint(true)
+                .logicalPlan();
+    }
+
+    /** Not refreshed, so that it reads its tables at the versions that the statement has. */
+    static QueryExecution query(SparkSession session, LogicalPlan part) {
+        return new QueryExecution(
                 session,
                 part,
                 new QueryPlanningTracker(Option.empty()),
                 CommandExecutionMode.ALL(),
                 DoNotCleanup$.MODULE$,
                 false);
-        return (LogicalRDD) new Dataset<Row>(query, () -> Encoders.row(part.schema()))
-                .localCheckpoint(true)
-                .logicalPlan();
     }
 }

@@ -7,6 +7,8 @@ import dev.ledgerline.api.schema.TableDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.spark.sql.connector.catalog.CatalogV2Util;
 import org.apache.spark.sql.connector.catalog.Column;
@@ -43,6 +45,8 @@ final class LedgerlineTable
     private final Layout layoutInPlans;
     private final TableDefinition definition;
     private final boolean isMoved;
+    private final @Nullable String keys;
+    private volatile @Nullable InsertOnlyMerge insertOnlyMerge;
     private volatile Purpose purpose;
     private volatile boolean isWritten;
 
@@ -59,13 +63,15 @@ final class LedgerlineTable
         this.layoutInPlans = layout;
         this.definition = info.definition();
         this.isMoved = false;
+        this.keys = null;
         this.purpose = purpose;
     }
 
-    private LedgerlineTable(LedgerlineTable loaded, TableInfo other) {
-        this.ref = loaded.ref.at(other.version());
+    private LedgerlineTable(LedgerlineTable loaded, long version, Layout layoutInPlans, @Nullable String keys) {
+        this.ref = loaded.ref.at(version);
         this.layout = loaded.layout;
-        this.layoutInPlans = new Layout(Schemas.toSpark(other.schema()), other.partitionBy());
+        this.layoutInPlans = layoutInPlans;
+        this.keys = keys;
         this.definition = loaded.definition;
         this.isMoved = true;
         this.purpose = loaded.purpose;
@@ -73,7 +79,29 @@ final class LedgerlineTable
 
     /** The same columns over the files of another version. */
     LedgerlineTable withFilesOf(long version) {
-        return new LedgerlineTable(this, ref.client().describe(At.version(version)));
+        TableInfo other = ref.client().describe(At.version(version));
+        return new LedgerlineTable(
+                this, version, new Layout(Schemas.toSpark(other.schema()), other.partitionBy()), keys);
+    }
+
+    /** The same without the files that a condition of {@link MergeKeys} rules out. */
+    LedgerlineTable withKeys(@Nullable String condition) {
+        return new LedgerlineTable(this, ref.version(), layoutInPlans, condition);
+    }
+
+    @Nullable
+    String keys() {
+        return keys;
+    }
+
+    Optional<InsertOnlyMerge> insertOnlyMerge() {
+        return Optional.ofNullable(insertOnlyMerge);
+    }
+
+    /** A statement's target equals a source that reads the same version. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isItself(Object other) {
+        return this == other;
     }
 
     /** The columns that a plan at its version may test. */
@@ -133,7 +161,7 @@ final class LedgerlineTable
     /** Spark loads a table anew for each query, and uses a cached frame only if the tables are equal. */
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof LedgerlineTable table && ref.equals(table.ref);
+        return other instanceof LedgerlineTable table && ref.equals(table.ref) && Objects.equals(keys, table.keys);
     }
 
     @Override
@@ -191,6 +219,11 @@ final class LedgerlineTable
             Options.requireForWrite(options);
         } else {
             Options.requireForRead(options);
+        }
+        if (isTarget() && !isMoved && insertOnlyMerge == null) {
+            insertOnlyMerge = RunningStatement.find()
+                    .map(statement -> new InsertOnlyMerge(statement, this))
+                    .orElse(null);
         }
         long newest = isTarget() && !isMoved && RunningStatement.find().isPresent()
                 ? RunningStatement.scanned(ref).map(Read::newest).orElse(ref.version())

@@ -84,7 +84,7 @@ final class PlanBuilder implements SupportsPushDownCatalystFilters, SupportsPush
 
     @Override
     public Scan build() {
-        FileSelection files = FileSelection.plan(table.ref(), conditions.toSql(filters), options);
+        FileSelection files = FileSelection.plan(table.ref(), conditions.toSql(filters), table.keys(), options);
         Provenance.watch(files, columns);
         if (rewrite != null) {
             return rewrite.scanOf(files, new ReadColumns(table.layout(), columns));

@@ -14,11 +14,24 @@ import org.jspecify.annotations.Nullable;
  * @param oldest the first version that it read
  * @param newest the last
  * @param where null is all files
+ * @param keys a condition of key sets that narrows it. Two reads together have none, since it cannot stand under OR
  */
-record Read(long oldest, long newest, @Nullable String where) {
+record Read(
+        long oldest,
+        long newest,
+        @Nullable String where,
+        @Nullable String keys) {
+
+    Read(long oldest, long newest, @Nullable String where) {
+        this(oldest, newest, where, null);
+    }
+
+    Read byKeys(@Nullable String condition) {
+        return new Read(oldest, newest, where, condition);
+    }
 
     static Read of(FileSelection files) {
-        return new Read(files.table().version(), files.table().version(), files.where());
+        return new Read(files.table().version(), files.table().version(), files.where(), files.keys());
     }
 
     /** The versions of one table among some sources. */

@@ -1,16 +1,19 @@
 package dev.ledgerline.spark;
 
+import java.util.Optional;
 import org.apache.spark.sql.ExperimentalMethods;
+import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 
 /**
- * An optimizer rule that starts a {@link Rewrite} over with its {@link FixedSources}. A catalog can add a rule only to
+ * An optimizer rule that starts a {@link Rewrite} or an {@link InsertOnlyMerge} over with its {@link FixedSources}. A catalog can add a rule only to
  * the optimizer's end, where the copies of a source are no longer alike. It also clears the way for a DELETE of all rows, and
  * leaves all other plans alone.
  */
@@ -40,6 +43,11 @@ final class Replanning extends Rule<LogicalPlan> {
                 .flatMap(
                         write -> write.operation() instanceof Rewrite rewrite ? rewrite.takeFixedPlan().stream() : null)
                 .findFirst()
+                .or(() -> plan instanceof AppendData append
+                                && append.table() instanceof DataSourceV2Relation target
+                                && target.table() instanceof LedgerlineTable table
+                        ? table.insertOnlyMerge().flatMap(InsertOnlyMerge::takeFixedPlan)
+                        : Optional.empty())
                 .map(SparkSession.active().sessionState().optimizer()::execute)
                 .orElse(plan);
     }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.connector.expressions.Expression;
@@ -81,11 +82,14 @@ final class Rewrite implements RowLevelOperation {
         for (ReplaceData write : Trees.nodes(statement.normalized(), ReplaceData.class)) {
             if (equals(write.operation())) {
                 long version = TargetVersion.choose(table.ref());
-                FixedSources fixed = new FixedSources(statement.sparkSession(), this);
-                LogicalPlan plan = fixed.fix(statement.withCachedData().clone());
-                boolean moves = version != table.ref().version();
+                FixedSources fixed = new FixedSources(statement.sparkSession(), command);
+                LogicalPlan plan = fixed.fix(statement.withCachedData().clone(), this);
+                LedgerlineTable loaded = table;
+                LedgerlineTable atVersion = version == loaded.ref().version() ? loaded : loaded.withFilesOf(version);
+                String keys = keysOf(statement, plan, atVersion);
+                table = keys == null ? atVersion : atVersion.withKeys(keys);
+                boolean moves = !table.equals(loaded);
                 if (moves) {
-                    table = table.withFilesOf(version);
                     plan = TargetVersion.retarget(plan, new RowLevelOperationTable(table, this));
                 }
                 fixedPlan.set(moves || fixed.keepsRows() ? plan : null);
@@ -93,6 +97,20 @@ final class Rewrite implements RowLevelOperation {
                 sources = fixed;
             }
         }
+    }
+
+    /** Spark chooses no files for a MERGE with WHEN NOT MATCHED BY SOURCE, which needs them all. */
+    private @Nullable String keysOf(QueryExecution statement, LogicalPlan fixed, LedgerlineTable target) {
+        for (ReplaceData write : Trees.nodes(fixed, ReplaceData.class)) {
+            if (command == Command.MERGE
+                    && equals(write.operation())
+                    && write.groupFilterCondition().isDefined()) {
+                Join join = (Join) write.query().find(Join.class::isInstance).get();
+                return MergeKeys.condition(
+                        statement.sparkSession(), target, join.left(), join.right(), write.condition());
+            }
+        }
+        return null;
     }
 
     /** Spark leaves out the padding of a CHAR column when it chooses the files. */

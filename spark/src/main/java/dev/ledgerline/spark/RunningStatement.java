@@ -124,6 +124,12 @@ final class RunningStatement {
                 .map(read -> new Read(read.oldest(), read.newest(), Scans.where(find().orElseThrow(), table)));
     }
 
+    /** Whether this part of the statement has rows of {@code table}, by any way that Spark traces. */
+    static boolean isReadBy(QueryExecution part, TableRef table) {
+        return Read.among(table, Provenance.of(part, table).stream()).isPresent()
+                || readByItsBatch(table).isPresent();
+    }
+
     /** Whether some of its rows may be there because {@code table} lacked them. */
     static boolean mayRestOnAbsence(TableRef table) {
         return sources(table).toList().containsAll(EnumSet.allOf(Source.Step.class));

@@ -23,7 +23,8 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
     Effect append() {
         TableRef target = table.ref();
         Read scan = RunningStatement.scanned(target).orElse(null);
-        Read read = read().orElse(null);
+        String keys = table.insertOnlyMerge().map(InsertOnlyMerge::finish).orElse(null);
+        Read read = read().map(all -> all.byKeys(keys)).orElse(null);
         EarlierRows earlier = earlierRows(target);
         if (scan != null) {
             earlier.requireUnchangedByOthers().requireUnrevised(FileGroups.ALL).letThrough();

@@ -2,6 +2,8 @@ package dev.ledgerline.rows.rewrite;
 
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.duck.Types;
@@ -11,62 +13,49 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * A scan condition that holds for every key of a source. It prunes the candidate files, and it is what makes two
- * upserts of one new key conflict. Each key column gives a list of its values or, if those are too many, of ranges.
+ * A scan condition that holds for every key of a source, with a key set for each of its columns. It prunes the candidate
+ * files, and it is what makes two upserts of one new key conflict.
  */
 final class KeyCondition {
-    /** These are shared among the key columns, and stay well within a coordinator's limits. */
-    private static final int MAX_VALUES = 20_000;
+    private static final int MOST_SETS = 8;
 
-    private static final int MAX_RANGES = 2_000;
-    private static final int MAX_CHARACTERS = 250_000;
-    private static final int RANGE_WORDS = " BETWEEN AND OR ".length();
+    /** With every character escaped, a key of this length still fits on a line. */
+    private static final int LONGEST_KEY_BYTES = 256 << 10;
 
     private KeyCondition() {}
 
-    static String of(Engine engine, String source, List<Field> keys) {
-        return keys.stream()
-                .map(key -> "(" + term(engine, source, key, keys.size()) + ")")
+    static String send(Engine engine, String source, List<Field> keys, TableClient table, TableDefinition definition) {
+        String condition = keys.stream()
+                .filter(key -> canBeSent(engine, source, key))
+                .limit(MOST_SETS)
+                .map(key -> Pushdown.acceptedOrAll(send(engine, source, key, table), definition))
                 .collect(Collectors.joining(" AND "));
+        return condition.isEmpty() ? Pushdown.ALL : condition;
     }
 
-    private static String term(Engine engine, String source, Field key, int shares) {
-        if (!key.type().isScalar() || key.type() == Primitive.BINARY || key.type() == Primitive.BOOLEAN) {
-            return Pushdown.ALL;
-        }
-        String column = Sql.name(key.name());
+    private static String send(Engine engine, String source, Field key, TableClient table) {
+        boolean isBinary = key.type() == Primitive.BINARY;
         // A float's own text is padded with zeros, which a condition takes for exact digits.
         String exact = key.type() == Primitive.FLOAT ? "value::DOUBLE" : "value";
-        String values = engine.keep(
-                "SELECT value, %s AS text FROM (SELECT DISTINCT %s AS value FROM %s) WHERE value IS NOT NULL"
-                        .formatted(ValueText.of(exact, key.type()), column, source));
-        long count = engine.number("SELECT count(*) FROM " + values);
-        if (count == 0) {
-            return "FALSE";
-        }
-        long characters = MAX_CHARACTERS / shares;
-        long literalLength = engine.number("SELECT max(strlen(text)) FROM " + values) + ", ''".length();
-        long ranges = Math.min(MAX_RANGES / shares, characters / (2 * literalLength + column.length() + RANGE_WORDS));
-        if (ranges == 0 || (Types.isTime(key.type()) && hasExoticYear(engine, values))) {
-            return Pushdown.ALL;
-        }
-        if (count <= Math.min(MAX_VALUES / shares, characters / literalLength)) {
-            List<String> texts = engine.list("SELECT text FROM " + values + " ORDER BY value", row -> row.getString(1));
-            return column + " IN (" + Sql.list(texts, Sql::text) + ")";
-        }
-        return String.join(
-                " OR ",
-                engine.list(
-                        ("SELECT arg_min(text, value), arg_max(text, value)"
-                                        + " FROM (SELECT *, ntile(%s) OVER (ORDER BY value) AS tile FROM %s)"
-                                        + " GROUP BY tile ORDER BY tile")
-                                .formatted(ranges, values),
-                        row -> column + " BETWEEN " + Sql.text(row.getString(1)) + " AND "
-                                + Sql.text(row.getString(2))));
+        String values = "SELECT %s FROM (SELECT DISTINCT %s AS value FROM %s)"
+                .formatted(isBinary ? exact : ValueText.of(exact, key.type()), Sql.name(key.name()), source);
+        return table.keySet(
+                        key.name(),
+                        sink -> engine.forEachRow(
+                                values, row -> sink.accept(isBinary ? row.getBytes(1) : row.getString(1))))
+                .where();
     }
 
-    private static boolean hasExoticYear(Engine engine, String values) {
-        return engine.number("SELECT count(*) FROM " + values + " WHERE (year(value) BETWEEN 1 AND 9999) IS NOT TRUE")
-                > 0;
+    private static boolean canBeSent(Engine engine, String source, Field key) {
+        String fits;
+        if (Types.isTime(key.type())) {
+            fits = "year(%2$s) BETWEEN 1 AND 9999";
+        } else if (key.type() == Primitive.STRING || key.type() == Primitive.BINARY) {
+            fits = "strlen(%2$s::VARCHAR) <= " + LONGEST_KEY_BYTES;
+        } else {
+            return key.type().isScalar();
+        }
+        String misfits = "SELECT count(%2$s) FROM %1$s WHERE (" + fits + ") IS NOT TRUE";
+        return engine.number(misfits.formatted(source, Sql.name(key.name()))) == 0;
     }
 }

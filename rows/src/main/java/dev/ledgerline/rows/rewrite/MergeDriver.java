@@ -69,9 +69,10 @@ final class MergeDriver {
      * Workers need the source from the moment that the merge opens, which is before it has a folder to list it in. Until
      * then a writer's note does, for vacuum.
      *
+     * @param where is asked at each attempt, since key sets expire
      * @param workOn makes the work, given the source's name in the store
      */
-    RewriteReport upsert(String where, Path rows, Function<String, Work.Upsert> workOn) {
+    RewriteReport upsert(Supplier<String> where, Path rows, Function<String, Work.Upsert> workOn) {
         WriteNotes notes = new WriteNotes(store, Platform.system());
         return repeat(() -> {
             Work.Upsert work = workOn.apply(Staging.newSourceName());
@@ -82,7 +83,7 @@ final class MergeDriver {
             MergeInfo opened;
             try {
                 read = table.describe();
-                opened = open(read, Work.UPSERT, where, work);
+                opened = open(read, Work.UPSERT, where.get(), work);
             } catch (LedgerlineException e) {
                 discard(source, () -> notes.withdraw(noteNames));
                 throw e;

@@ -9,7 +9,6 @@ import dev.ledgerline.client.TableClient;
 import dev.ledgerline.parquet.WrittenFile;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
-import dev.ledgerline.rows.query.Pushdown;
 import dev.ledgerline.rows.source.GivenFields;
 import dev.ledgerline.rows.source.Source;
 import dev.ledgerline.rows.source.TextOptions;
@@ -58,9 +57,8 @@ public final class Rewrites {
             Path staged = engine.scratch().newPath();
             engine.execute("COPY " + rows + " TO " + Sql.text(staged.toString()) + " (FORMAT parquet)");
             WrittenFile.finish(staged);
-            String condition = Pushdown.acceptedOrAll(KeyCondition.of(engine, rows, keys), definition);
             return driver.upsert(
-                    condition,
+                    () -> KeyCondition.send(engine, rows, keys, table, definition),
                     staged,
                     name -> new Work.Upsert(name, names(keys), names(columns), GivenFields.paths(definition.schema())));
         }
