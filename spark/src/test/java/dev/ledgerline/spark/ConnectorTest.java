@@ -254,13 +254,13 @@ class ConnectorTest extends OnSpark {
     @Test
     void indexAndKeyColumnsAreTableProperties() {
         sql(
-                "CREATE TABLE ledger.indexed (id BIGINT, kg DOUBLE) TBLPROPERTIES (indexColumns = 'kg, id')",
-                "ALTER TABLE ledger.indexed SET TBLPROPERTIES (keyColumns = 'id')");
-        assertThat(client.table("indexed").describe().indexColumns()).containsExactly("kg", "id");
+                "CREATE TABLE ledger.declared (id BIGINT, kg DOUBLE) TBLPROPERTIES (indexColumns = 'kg, id')",
+                "ALTER TABLE ledger.declared SET TBLPROPERTIES (keyColumns = 'id')");
+        assertThat(client.table("declared").describe().indexColumns()).containsExactly("kg", "id");
 
-        sql("ALTER TABLE ledger.indexed UNSET TBLPROPERTIES (indexColumns)");
+        sql("ALTER TABLE ledger.declared UNSET TBLPROPERTIES (indexColumns)");
 
-        assertThat(rows("SHOW TBLPROPERTIES ledger.indexed").toString())
+        assertThat(rows("SHOW TBLPROPERTIES ledger.declared").toString())
                 .contains("keyColumns")
                 .doesNotContain("indexColumns");
     }
