@@ -1,5 +1,7 @@
 package dev.ledgerline.core.condition;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.ledgerline.api.KeyHashes;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
@@ -25,13 +27,21 @@ final class Binder {
     private static final Staircase POSITIVE =
             Position.of(0, DataType.Primitive.LONG, "null count").test(Operator.GREATER);
 
+    /** By the identity of a definition. Listing the leaves of a wide table costs more than binding a condition. */
+    private static final LoadingCache<TableDefinition, List<Leaf>> LEAVES = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .weakKeys()
+            .maximumWeight(5_000)
+            .<TableDefinition, List<Leaf>>weigher((table, leaves) -> leaves.size())
+            .build(TableDefinition::leaves);
+
     private final List<Leaf> leaves;
     private final List<Field> partitionColumns;
     private final List<String> keyColumns;
     private final Map<List<String>, Facet> resolved = new HashMap<>();
 
     Binder(TableDefinition table) {
-        this.leaves = table.leaves();
+        this.leaves = LEAVES.get(table);
         this.keyColumns = table.keyColumns();
         this.partitionColumns = table.partitionColumns();
     }

@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.condition.Expression.Constant;
 import dev.ledgerline.core.condition.Expression.Literal;
 import dev.ledgerline.core.condition.Expression.Operator;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,8 +24,9 @@ import net.sf.jsqlparser.expression.operators.relational.LikeExpression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.CCJSqlParserConstants;
-import net.sf.jsqlparser.parser.CCJSqlParserUtil;
 import net.sf.jsqlparser.parser.ParseException;
+import net.sf.jsqlparser.parser.Provider;
+import net.sf.jsqlparser.parser.StringProvider;
 import net.sf.jsqlparser.parser.Token;
 import net.sf.jsqlparser.parser.TokenMgrException;
 
@@ -47,8 +49,7 @@ final class SqlReader {
 
     static Expression read(String sql) {
         SqlTokens.requireAtMost(Condition.MAX_LENGTH, sql.length(), "characters");
-        CCJSqlParser parser =
-                CCJSqlParserUtil.newParser(SqlTokens.disguise(sql)).withAllowComplexParsing(false);
+        CCJSqlParser parser = parserOf(SqlTokens.disguise(sql)).withAllowComplexParsing(false);
         SqlTokens tokens = new SqlTokens(parser);
         try {
             tokens.prepare();
@@ -65,6 +66,30 @@ final class SqlReader {
         } catch (StackOverflowError e) {
             // Chains of signs, casts or arithmetic nest without parentheses. None is part of a valid condition.
             throw LedgerlineException.tooLarge("The condition is nested too deeply. Simplify it.");
+        }
+    }
+
+    /** Left to itself, the tokeniser fills in a stack trace each time that it meets the end. */
+    private static CCJSqlParser parserOf(String text) {
+        Provider source = new StringProvider(text) {
+            @Override
+            public int read(char[] into, int at, int length) throws IOException {
+                int count = super.read(into, at, length);
+                if (count < 0) {
+                    throw new EndOfText();
+                }
+                return count;
+            }
+        };
+        return new CCJSqlParser(source);
+    }
+
+    private static final class EndOfText extends IOException {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
         }
     }
 

@@ -7,6 +7,8 @@ import dev.ledgerline.server.admission.BufferBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,9 @@ public final class ListingReply {
 
     /** A few milliseconds' worth, after which other requests get the thread. */
     private static final int PIECES_PER_TURN = 32;
+
+    /** Whole blocks that have been sent. New ones for each reply would be most of what a busy coordinator allocates. */
+    private static final BlockingDeque<ByteBuffer> SPARE_BLOCKS = new LinkedBlockingDeque<>(32);
 
     private final Exchange exchange;
     private final String contentType;
@@ -128,12 +133,26 @@ public final class ListingReply {
         collectedBytes += piece.remaining();
         while (piece.hasRemaining()) {
             if (collected.isEmpty() || !collected.get(collected.size() - 1).hasRemaining()) {
-                collected.add(ByteBuffer.allocate(Math.min(StallClock.STRIDE_BYTES, piece.remaining() + SLACK_BYTES)));
+                collected.add(newBlock(Math.min(StallClock.STRIDE_BYTES, piece.remaining() + SLACK_BYTES)));
             }
             ByteBuffer block = collected.get(collected.size() - 1);
             int count = Math.min(block.remaining(), piece.remaining());
             block.put(piece.slice(piece.position(), count));
             piece.position(piece.position() + count);
+        }
+    }
+
+    private static ByteBuffer newBlock(int bytes) {
+        ByteBuffer spare = bytes == StallClock.STRIDE_BYTES ? SPARE_BLOCKS.pollFirst() : null;
+        return spare == null ? ByteBuffer.allocate(bytes) : spare.clear();
+    }
+
+    /** Only after a write that succeeded, since one that failed may still be reading them. */
+    private static void reuse(List<ByteBuffer> sent) {
+        for (ByteBuffer block : sent) {
+            if (block.capacity() == StallClock.STRIDE_BYTES) {
+                SPARE_BLOCKS.offerFirst(block);
+            }
         }
     }
 
@@ -143,7 +162,10 @@ public final class ListingReply {
         collected.clear();
         if (rest == null) {
             exchange.begin(200, contentType, collectedBytes);
-            exchange.write(content, true, exchange::end);
+            exchange.write(content, true, () -> {
+                reuse(content);
+                exchange.end();
+            });
             return;
         }
         Listing.Source source = rest.source;
