@@ -13,7 +13,7 @@ import dev.ledgerline.command.Product.Result;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import java.io.BufferedReader;
@@ -260,7 +260,8 @@ class CommandsTest {
         Store store = Stores.open(product.store().toString());
         assertThat(product.output(
                         "inspect",
-                        Catalog.placementOf(store, table).logFolder(store).location() + "/" + Log.nameOf(0)))
+                        Catalog.placementOf(store, table).logFolder(store).location() + "/"
+                                + new SlotName(0, 0).objectName()))
                 .contains("SLOT");
     }
 

@@ -126,6 +126,26 @@ final class Bucket {
         }
     }
 
+    /** Without a condition, for a key that is never given other bytes. */
+    void put(String key, long length, Supplier<InputStream> content) {
+        String md5 = md5Of(key, content);
+        noteVersionIn(creating(key, length)
+                .run(timeout -> client.putObject(
+                        put -> put.bucket(name).key(key).contentMD5(md5).overrideConfiguration(timeout),
+                        bodyOf(length, content))));
+    }
+
+    private static RequestBody bodyOf(long length, Supplier<InputStream> content) {
+        return RequestBody.fromContentProvider(
+                ContentStreamProvider.fromInputStreamSupplier(content), length, "application/octet-stream");
+    }
+
+    private void noteVersionIn(PutObjectResponse put) {
+        if (put.versionId() != null && !"null".equals(put.versionId())) {
+            hasGivenVersion = true;
+        }
+    }
+
     private Attempts creating(String key, long length) {
         return new Attempts("create", location(key), length).within(deleteBudget, () -> 0);
     }
@@ -144,8 +164,7 @@ final class Bucket {
         }
         String token = UUID.randomUUID().toString();
         String md5 = md5Of(key, content);
-        RequestBody body = RequestBody.fromContentProvider(
-                ContentStreamProvider.fromInputStreamSupplier(content), length, "application/octet-stream");
+        RequestBody body = bodyOf(length, content);
         return timeout -> {
             try {
                 if (isStaged) {
@@ -161,9 +180,7 @@ final class Bucket {
                                 .overrideConfiguration(timeout),
                         body);
                 staged.learnFrom(reply.sdkHttpResponse());
-                if (reply.versionId() != null && !"null".equals(reply.versionId())) {
-                    hasGivenVersion = true;
-                }
+                noteVersionIn(reply);
                 return true;
             } catch (S3Exception refusal) {
                 if (refusal.statusCode() != 412) {

@@ -54,6 +54,11 @@ final class S3Store implements Store {
     }
 
     @Override
+    public void put(String name, ByteBuffer content) {
+        bucket.put(Names.checked(name), content.remaining(), () -> streamOf(content));
+    }
+
+    @Override
     public void createOnce(String name, ByteBuffer content) {
         bucket.putOnce(Names.checked(name), content.remaining(), () -> streamOf(content));
     }

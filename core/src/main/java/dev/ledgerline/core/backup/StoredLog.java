@@ -71,6 +71,7 @@ final class StoredLog implements AutoCloseable {
                 .orElse(TableState.BLANK);
         Replay replay = new Replay(storage, log, Transitions.trusting(storage), root);
         try {
+            log.terms().findLater();
             for (Slot slot = log.read(root.slot() + 1); slot != null; slot = log.read(slot.number() + 1)) {
                 replay.tryNext(slot);
             }

@@ -84,6 +84,18 @@ public final class Binding {
         return true;
     }
 
+    /** Says that the next record may come without a seal. Whoever does so then deletes the log's markers. */
+    public void condemn() {
+        Published own = Objects.requireNonNull(published);
+        own.catalog().condemn(own.record());
+    }
+
+    /** For a takeover that has created its marker: whether that may outlast the log. */
+    public boolean isCondemned() {
+        Published own = published;
+        return own != null && own.catalog().isCondemned(own.record());
+    }
+
     /** Makes sure, once, that the record has both its copies. Its publisher may have died between them. */
     public void renewRecord() {
         Published own = published;

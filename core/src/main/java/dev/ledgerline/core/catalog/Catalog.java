@@ -187,6 +187,18 @@ public final class Catalog {
         return holds[0] && holds[1];
     }
 
+    void condemn(CatalogRecord record) {
+        Envelope.WITNESS.create(root, condemnationOf(record), "");
+    }
+
+    boolean isCondemned(CatalogRecord record) {
+        return root.read(condemnationOf(record)) != null;
+    }
+
+    private static String condemnationOf(CatalogRecord record) {
+        return FOLDER + record.name() + "/condemned-" + Ordinals.ascending(record.number());
+    }
+
     boolean hasSuccessor(CatalogRecord record) {
         String next = nameOf(record.name(), record.number() + 1);
         // On S3 the size of an absent object takes two requests.

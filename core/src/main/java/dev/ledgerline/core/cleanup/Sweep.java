@@ -1,8 +1,8 @@
 package dev.ledgerline.core.cleanup;
 
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.replay.Listing;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.run.RunId;
@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Deletes what lies below an announced floor. It can be cut short at any point and run again, by anyone. */
 final class Sweep {
@@ -51,23 +50,40 @@ final class Sweep {
         TableState root = table.roots().read(atOrBelow.get(0));
         table.log().raiseFloor(floorSlot);
         delete(atOrBelow.stream().skip(1).map(RootName::objectName).toList(), root);
-        long first = 0;
-        do {
-            List<Long> numbers = table.log().list(first, SLOTS_AT_ONCE).stream()
-                    .filter(slot -> slot < floorSlot)
-                    .toList();
-            sweep(numbers, root);
-            first = numbers.size() < SLOTS_AT_ONCE ? floorSlot : numbers.get(numbers.size() - 1) + 1;
-        } while (first < floorSlot);
+        List<SlotName> names = new ArrayList<>();
+        // A slot at the floor or above may be one that came too late for an earlier term.
+        Listing.of(store, SlotName.FOLDER)
+                .flatMap(name -> SlotName.parse(name).stream())
+                .takeWhile(name -> name.ordinal() < root.termOrdinal()
+                        || (name.ordinal() == root.termOrdinal() && name.number() < floorSlot))
+                .filter(name -> !name.isFence())
+                .forEachOrdered(name -> {
+                    names.add(name);
+                    if (names.size() == SLOTS_AT_ONCE) {
+                        sweep(names, root);
+                        names.clear();
+                    }
+                });
+        sweep(names, root);
     }
 
     /** Objects go before the slots that released them, or a crash would forget them. */
-    private void sweep(List<Long> numbers, TableState root) {
+    private void sweep(List<SlotName> names, TableState root) {
         Set<RunId> released = ConcurrentHashMap.newKeySet();
         Queue<String> slots = new ConcurrentLinkedQueue<>();
-        table.storage().resources().cores().forEachBlocking(numbers.size(), i -> {
-            String name = Log.nameOf(numbers.get(i));
-            Slot slot = readIfSound(numbers.get(i));
+        table.storage().resources().cores().forEachBlocking(names.size(), i -> {
+            String name = names.get(i).objectName();
+            Slot slot;
+            try {
+                if (!table.log().isInLog(names.get(i))) {
+                    slots.add(name);
+                    return;
+                }
+                slot = table.log().readStored(names.get(i).number());
+            } catch (CorruptException e) {
+                // It may be a fence of an earlier format, so it stays.
+                return;
+            }
             if (slot != null && !slot.isFence()) {
                 List<RunId> runs = slot.entries().stream()
                         .flatMap(entry -> releasedBy(entry).stream())
@@ -88,15 +104,6 @@ final class Sweep {
             return table.log().isVoid(slot, 0);
         } catch (CorruptException e) {
             return true;
-        }
-    }
-
-    /** A damaged slot may be a fence, so it stays. */
-    private @Nullable Slot readIfSound(long number) {
-        try {
-            return table.log().readStored(number);
-        } catch (CorruptException e) {
-            return null;
         }
     }
 

@@ -55,12 +55,7 @@ public final class Leader {
     }
 
     void seal(Request.Seal seal) {
-        // A refusal must not cost the term its marker.
-        table.sequencer().submit(draft -> {
-            requireSealable(draft, seal);
-            return List.of();
-        });
-        table.takeover().revokeMarker();
+
         table.sequencer().submit(new Proposal() {
             @Override
             public List<Entry> decide(TableState draft) {
@@ -68,7 +63,7 @@ public final class Leader {
                 return List.of(new Entry.Sealed(seal.successor()));
             }
 
-            /** A seal is never void, so whoever finds one may act on it. */
+            /** Whoever finds a seal then has no commit to serve that the sequencer has yet to confirm. */
             @Override
             public boolean opensSlot() {
                 return true;

@@ -29,6 +29,11 @@ public final class SpillOverlay extends ForwardingStore {
     }
 
     @Override
+    public void put(String name, ByteBuffer content) {
+        spill.put(name, content);
+    }
+
+    @Override
     public void createOnce(String name, ByteBuffer content) {
         spill.createOnce(name, content);
     }

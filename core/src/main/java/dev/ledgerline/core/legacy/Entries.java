@@ -88,7 +88,7 @@ final class Entries {
     }
 
     static Entry.Fence fence(Stored.Fence old) {
-        return new Entry.Fence(old.term(), old.address(), old.marked(), old.wide(), old.format());
+        return new Entry.Fence(old.term(), old.address(), old.marked(), 0, old.format());
     }
 
     static Entry.MergeOpened merge(Stored.MergeOpened old) {

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 public sealed interface Entry {
     /**
-     * A coordinator is becoming the sequencer. Its slot is never deleted, so that its predecessor always runs into it.
+     * A term begins, and the one before it ends with the slot before. Its slot is never deleted, so no term is followed twice.
      *
      * @param marked whether reads may take the sequencer's word for the end of the log, without a probe, while its marker exists
-     * @param wide whether this term or an earlier one may have several slots in flight, so that a takeover fences as many
+     * @param ordinal how many terms came before it, if all that formats 1 and 2 wrote counts as one
      * @param format the newest format that its process reads, or 0 if that is format 1
      */
     @Tag("fence")
@@ -31,16 +31,16 @@ public sealed interface Entry {
             @Tag("m") long term,
             @Tag("a") String address,
             @Tag("k") boolean marked,
-            @Tag("w") boolean wide,
+            @Tag("o") long ordinal,
             @Tag("f") int format)
             implements Entry {
         /** A fence of this process. */
-        public Fence(long term, String address, boolean marked, boolean wide) {
-            this(term, address, marked, wide, Envelope.FORMAT_VERSION);
+        public Fence(long term, String address, boolean marked, long ordinal) {
+            this(term, address, marked, ordinal, Envelope.FORMAT_VERSION);
         }
 
         static Fence stray(long term) {
-            return new Fence(term, "", false, true, -1);
+            return new Fence(term, "", false, 0, -1);
         }
 
         /** Whether it stands for a slot of another log, whose writer took nothing over and deleted no marker. */

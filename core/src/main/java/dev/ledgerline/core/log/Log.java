@@ -7,7 +7,6 @@ import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
@@ -22,19 +21,15 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and creates one table's slots, and keeps the floor below which they may be gone. Thread-safe. */
 public final class Log {
-    /** The most slots that a sequencer has in flight, and so the number that its successor fences. Part of the format. */
-    public static final int MAX_IN_FLIGHT = 8;
+    /** The most slots that a sequencer has in flight, and so the most that can lie behind the end of its term. Part of the format. */
+    public static final int MAX_IN_FLIGHT = 16;
 
-    static final String SLOTS = "log/";
-    private static final Pattern SLOT_NAME = Pattern.compile(SLOTS + "\\d{12}/\\d{12}");
-    private static final int SLOTS_PER_FOLDER = 4096;
-    private static final int LISTED_SLOTS = 1000;
+    private static final int LISTED_SLOTS = 1000 - MAX_IN_FLIGHT - 1;
     private static final int CHECKED_BYTES = 16 << 10;
 
     private final Storage storage;
@@ -42,6 +37,7 @@ public final class Log {
     private final Store store;
     private final @Nullable RecentObjects copies;
     private final Resources resources;
+    private final Terms terms;
     private final Strays strays;
     private final Floors floors;
     private final Markers markers;
@@ -51,7 +47,7 @@ public final class Log {
     /** When the oldest read began that no answer from the store has followed. */
     private final AtomicReference<@Nullable Long> unansweredSinceNanos = new AtomicReference<>();
 
-    private record CacheKey(Log log, long slot) {}
+    private record CacheKey(Log log, SlotName name) {}
 
     public Log(Storage storage, Binding binding) {
         this.binding = binding;
@@ -59,6 +55,7 @@ public final class Log {
         this.store = storage.store();
         this.copies = storage.recent();
         this.resources = storage.resources();
+        this.terms = new Terms(store);
         this.strays = new Strays(store);
         this.floors = new Floors(store, strays);
         this.notices = new LossNotices(store);
@@ -66,8 +63,12 @@ public final class Log {
         this.markers = new Markers(store, this);
     }
 
-    public static String nameOf(long slot) {
-        return SLOTS + Ordinals.ascending(slot / SLOTS_PER_FOLDER) + "/" + Ordinals.ascending(slot);
+    public String nameOf(long slot) {
+        return terms.nameOf(slot).objectName();
+    }
+
+    public Terms terms() {
+        return terms;
     }
 
     /** Whether a later slot shows that the one after {@code slot} was written. Others may just have overtaken it. */
@@ -82,10 +83,10 @@ public final class Log {
                 .filter(later -> !later.isStray());
     }
 
-    /** Whether a slot is void, judged by the slots before it, back to {@code first} at most. */
+    /** Whether a slot of format 1 or 2 is void, judged by the slots before it, back to {@code first} at most. */
     public boolean isVoid(Slot slot, long first) {
         long from = Math.max(first, slot.lastConfirmed() + 1);
-        if (slot.isFence() || from >= slot.number()) {
+        if (slot.stamp() != null || slot.isFence() || from >= slot.number()) {
             return false;
         }
         AtomicBoolean fenced = new AtomicBoolean();
@@ -98,35 +99,73 @@ public final class Log {
         return fenced.get();
     }
 
-    /** The numbers of up to {@code limit} existing slots, from {@code first} on. */
+    /** The numbers of up to {@code limit} existing slots, from {@code first} on, without those that a fence has left out. */
     public List<Long> list(long first, int limit) {
-        List<Long> own = new ArrayList<>();
+        List<SlotName> found = new ArrayList<>();
+        List<Long> own = List.of();
         for (String after = first <= 0 ? "" : nameOf(first - 1); ; ) {
-            int wanted = limit - own.size();
-            List<String> page = store.list(SLOTS, after, wanted);
-            // People and tools leave other things in the folder.
-            page.stream()
-                    .filter(SLOT_NAME.asMatchPredicate())
-                    .forEach(name -> own.add(Long.parseLong(name.substring(name.lastIndexOf('/') + 1))));
-            if (page.size() < wanted || own.size() == limit) {
-                return own;
+            // So far behind a slot lies the fence that leaves it out, at most.
+            int wanted = limit + MAX_IN_FLIGHT + 1 - own.size();
+            List<String> page = store.list(SlotName.FOLDER, after, wanted);
+            page.forEach(name -> SlotName.parse(name).ifPresent(found::add));
+            found.forEach(name -> terms.firstSlotOf(name.ordinal()));
+            own = found.stream()
+                    .filter(this::isInLog)
+                    .map(this::numberOf)
+                    .filter(number -> number >= first)
+                    .toList();
+            if (page.size() < wanted || own.size() > limit + MAX_IN_FLIGHT) {
+                return own.subList(0, Math.min(limit, own.size()));
             }
             after = page.get(page.size() - 1);
         }
     }
 
-    /** The number of the last existing slot, or -1 if there is none from {@code first} on. */
-    public long lastStored(long first) {
-        long last = -1;
-        for (List<Long> page = list(first, LISTED_SLOTS); !page.isEmpty(); page = list(last + 1, LISTED_SLOTS)) {
-            last = page.get(page.size() - 1);
-        }
-        return last;
+    /** A fence leaves out only slots that were never confirmed, unless it was written while some were missing. */
+    public void requireNoConfirmedSlotBehind(Slot fence) {
+        SlotName last = terms.nameOf(fence.number() - 1);
+        store.list(SlotName.FOLDER, last.objectName(), MAX_IN_FLIGHT + 1).stream()
+                .flatMap(name -> SlotName.parse(name).stream())
+                .filter(name -> name.ordinal() == last.ordinal())
+                .reduce((earlier, later) -> later)
+                .map(name -> fetch(name, false))
+                .filter(leftOut -> !leftOut.isStray() && leftOut.lastConfirmed() >= fence.number())
+                .ifPresent(leftOut -> {
+                    throw new CorruptException(
+                            nameOf(fence.number()), "it was written while slot " + fence.number() + " was missing");
+                });
+    }
+
+    /** False for a slot that is known to have come too late for its term. */
+    public boolean isInLog(SlotName name) {
+        return terms.nameOf(numberOf(name)).equals(name);
+    }
+
+    private long numberOf(SlotName name) {
+        return name.isFence() ? terms.firstSlotOf(name.ordinal()) : name.number();
+    }
+
+    /** Whether the store has no slot of this log at all. */
+    public boolean isGone() {
+        return store.list(SlotName.FOLDER, "", MAX_IN_FLIGHT).stream()
+                .allMatch(name -> SlotName.parse(name).isEmpty());
     }
 
     /** Whether the store holds the slot now, whatever this process remembers. */
     public boolean isStored(long number) {
-        return watched(() -> store.size(nameOf(number)) >= 0);
+        return isFound(number, name -> store.size(name) >= 0);
+    }
+
+    /** The slot may be of a term that this process has yet to hear of. */
+    private boolean isFound(long number, Predicate<String> test) {
+        return watched(() -> {
+            String name = nameOf(number);
+            if (test.test(name)) {
+                return true;
+            }
+            terms.findLater();
+            return !name.equals(nameOf(number)) && test.test(nameOf(number));
+        });
     }
 
     public Binding binding() {
@@ -151,56 +190,60 @@ public final class Log {
 
     /** Returns null if the slot is absent, which a cache never decides. */
     public @Nullable Slot read(long number) {
-        return read(number, true);
+        return read(terms.nameOf(number), true);
     }
 
     @Nullable
-    Slot cached(long number) {
-        return resources.cache().peek(new CacheKey(this, number));
+    Slot cached(SlotName name) {
+        return resources.cache().peek(new CacheKey(this, name));
     }
 
-    boolean hasCopy(long number) {
-        return copies != null && copies.has(new CacheKey(this, number));
-    }
-
-    @Nullable
-    Slot readCopy(long number) {
-        byte[] bytes = copies == null ? null : copies.get(new CacheKey(this, number));
-        return bytes == null ? null : decode(number, bytes);
+    boolean hasCopy(SlotName name) {
+        return copies != null && copies.has(new CacheKey(this, name));
     }
 
     @Nullable
-    Slot read(long number, boolean keep) {
-        Slot cached = cached(number);
-        return cached == null ? fetch(number, keep) : cached;
+    Slot readCopy(SlotName name) {
+        byte[] bytes = copies == null ? null : copies.get(new CacheKey(this, name));
+        return bytes == null ? null : decode(name, bytes);
     }
 
-    private @Nullable Slot fetch(long number, boolean keep) {
-        String name = nameOf(number);
+    @Nullable
+    Slot read(SlotName name, boolean keep) {
+        Slot cached = cached(name);
+        return cached == null ? fetch(name, keep) : cached;
+    }
+
+    private @Nullable Slot fetch(SlotName name, boolean keep) {
         byte[] bytes;
         try {
-            bytes = watched(() -> Optional.ofNullable(store.read(name))).orElse(null);
+            bytes = watched(() -> Optional.ofNullable(store.read(name.objectName())))
+                    .orElse(null);
         } catch (CorruptException e) {
             // The store has answered, however long the rest takes.
             unansweredSinceNanos.set(null);
-            return requireNumber(number, Envelope.SLOT.readOversized(store, name, Slot.class, e));
+            return requireNumber(name, Envelope.SLOT.readOversized(store, name.objectName(), Slot.class, e));
         }
-        return bytes == null ? null : keep ? open(number, bytes) : decode(number, bytes);
+        return bytes == null ? null : keep ? open(name, bytes) : decode(name, bytes);
     }
 
-    /** Decodes a slot's stored bytes, wherever they came from. */
+    /** Decodes the stored bytes of a slot that is in the log, wherever they came from. */
     public Slot open(long number, byte[] bytes) {
-        return remember(decode(number, bytes), bytes);
+        return open(terms.nameOf(number), bytes);
     }
 
-    Slot decode(long number, byte[] bytes) {
-        Slot slot = requireNumber(number, Envelope.SLOT.open(nameOf(number), bytes, Slot.class));
+    Slot open(SlotName name, byte[] bytes) {
+        return remember(name, decode(name, bytes), bytes);
+    }
+
+    Slot decode(SlotName name, byte[] bytes) {
+        Slot slot = requireNumber(name, Envelope.SLOT.open(name.objectName(), bytes, Slot.class));
         return strays.include(bytes) ? slot.asStray() : slot;
     }
 
     /** Reads a slot from the store, whatever this process remembers. Returns null if it is absent. */
     public @Nullable Slot readStored(long number) {
-        return fetch(number, false);
+        return fetch(terms.nameOf(number), false);
     }
 
     /** Whether the store holds this very slot now. It takes one small request, so a long slot's checksum goes untested. */
@@ -209,9 +252,9 @@ public final class Log {
         if (stamp == null) {
             return slot.number() < 0 || isStored(slot.number());
         }
-        return watched(() -> {
+        return isFound(slot.number(), name -> {
             try {
-                return hasStamp(nameOf(slot.number()), stamp);
+                return hasStamp(name, stamp);
             } catch (CorruptException absent) {
                 return false;
             }
@@ -242,7 +285,7 @@ public final class Log {
         return holds(slot) || floor() > slot.number();
     }
 
-    public static CorruptException lacks(SlotId slot) {
+    public CorruptException lacks(SlotId slot) {
         return new CorruptException(
                 nameOf(slot.number()),
                 "it is missing or has changed, as when a table is restored or removed by hand, or until a copy of it has finished");
@@ -262,9 +305,9 @@ public final class Log {
         return OptionalLong.empty();
     }
 
-    private static Slot requireNumber(long number, Slot slot) {
-        if (slot.number() != number) {
-            throw new CorruptException(nameOf(number), "it holds slot " + slot.number());
+    private Slot requireNumber(SlotName name, Slot slot) {
+        if (slot.number() != numberOf(name)) {
+            throw new CorruptException(name.objectName(), "it holds slot " + slot.number());
         }
         return slot;
     }
@@ -278,6 +321,10 @@ public final class Log {
     /** Reads a slot that is known to have been written. */
     public Slot require(long number) {
         Slot slot = read(number);
+        if (slot == null) {
+            terms.findLater();
+            slot = read(number);
+        }
         if (slot == null) {
             throw new CorruptException(nameOf(number), "it is missing");
         }
@@ -309,7 +356,7 @@ public final class Log {
      * Hands {@code reader} the slots from {@code first} up to one that is absent.
      *
      * <p>A remote store is asked for a listing first. A reader that asked for slots in turn would chase a busy log
-     * without reaching its end, and on some servers a read of the absent slot holds up the write that fills it.
+     * without reaching its end.
      *
      * @throws CorruptException if that listing shows that the absent one was written
      */
@@ -324,6 +371,7 @@ public final class Log {
             return true;
         };
         if (!store.isRemote()) {
+            watched(terms::findLater);
             return reader(SlotReader.Use.KEEP, first, first, first + limit - 1).forEachWhile(all) < first + limit;
         }
         for (long next = first; ; ) {
@@ -355,38 +403,39 @@ public final class Log {
     }
 
     /**
-     * Tries to fill a slot. Repeating a call that failed is safe, and the only way to learn its outcome.
+     * Tries to create the first slot of a term, or with ordinal 0, one whose name earlier formats may want too.
      *
-     * @return whether the slot now durably holds exactly {@code slot}, from this call or an earlier one
+     * @return whether that name now durably holds exactly {@code fence}
      * @throws StoreException if the outcome is unknown
      */
-    public boolean fill(Slot slot) {
-        return fill(slot, seal(slot));
+    public boolean contend(long ordinal, Slot fence) {
+        SlotName name = ordinal == 0 ? new SlotName(0, fence.number()) : SlotName.ofFence(ordinal);
+        byte[] bytes = seal(fence);
+        if (!IoClass.LOG.call(() -> store.create(name.objectName(), ByteBuffer.wrap(bytes)))) {
+            return false;
+        }
+        terms.learn(ordinal, fence.number());
+        remember(name, fence, bytes);
+        return true;
     }
 
     public byte[] seal(Slot slot) {
         return Envelope.SLOT.seal(slot);
     }
 
-    /** Like {@link #fill(Slot)}, for a slot that has been sealed into {@code bytes}. */
-    public boolean fill(Slot slot, byte[] bytes) {
-        String name = nameOf(slot.number());
-        if (!IoClass.LOG.call(() -> store.create(name, ByteBuffer.wrap(bytes)))) {
-            if (!Arrays.equals(bytes, store.read(name))) {
-                return false;
-            }
-            store.makeDurable(name);
-        }
+    /** Stores a slot, sealed into {@code bytes}, of a term that this process began. Repeating a call that failed is safe. */
+    public void put(long ordinal, Slot slot, byte[] bytes) {
+        SlotName name = new SlotName(ordinal, slot.number());
+        IoClass.LOG.run(() -> store.put(name.objectName(), ByteBuffer.wrap(bytes)));
         // One slow read does not make a store silent that takes writes.
         unansweredSinceNanos.set(null);
-        remember(slot, bytes);
-        return true;
+        remember(name, slot, bytes);
     }
 
     /** Drops slots from the cache that nobody is likely to read again. */
     public void forget(long first, long last) {
-        for (long slot = Math.max(first, last - SLOTS_PER_FOLDER); slot <= last; slot++) {
-            resources.cache().remove(new CacheKey(this, slot));
+        for (long slot = Math.max(first, last - SlotName.SLOTS_PER_FOLDER); slot <= last; slot++) {
+            resources.cache().remove(new CacheKey(this, terms.likelyNameOf(slot)));
         }
     }
 
@@ -423,8 +472,8 @@ public final class Log {
         return answer;
     }
 
-    private Slot remember(Slot slot, byte[] bytes) {
-        CacheKey key = new CacheKey(this, slot.number());
+    private Slot remember(SlotName name, Slot slot, byte[] bytes) {
+        CacheKey key = new CacheKey(this, name);
         // Decoded, and with its inline runs opened, a slot takes several times its stored size.
         resources.cache().put(key, slot, 2048 + 3L * bytes.length + DefinitionSize.in(slot) + EpochsSize.in(slot));
         if (copies != null) {

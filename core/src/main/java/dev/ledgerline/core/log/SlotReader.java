@@ -27,7 +27,7 @@ public final class SlotReader implements AutoCloseable {
 
     /** @param memory gives back what the bytes count against */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Fetched(byte[] bytes, Runnable memory) {}
+    private record Fetched(SlotName name, byte[] bytes, Runnable memory) {}
 
     /** What the slots are read for. */
     enum Use {
@@ -101,19 +101,23 @@ public final class SlotReader implements AutoCloseable {
     }
 
     private boolean lacks(long number) {
-        return !fetched.containsKey(number) && log.cached(number) == null && !(use == Use.PAST && log.hasCopy(number));
+        SlotName name = log.terms().nameOf(number);
+        return !fetched.containsKey(number) && log.cached(name) == null && !(use == Use.PAST && log.hasCopy(name));
     }
 
     /** Slots are decoded one at a time, since that can take twenty times their size. */
     private @Nullable Slot atHand(long number) {
         sizes.remove(number);
+        SlotName name = log.terms().nameOf(number);
         Fetched some = fetched.remove(number);
         if (some != null) {
             some.memory.run();
-            return use == Use.KEEP ? log.open(number, some.bytes) : log.decode(number, some.bytes);
+            if (some.name.equals(name)) {
+                return use == Use.KEEP ? log.open(name, some.bytes) : log.decode(name, some.bytes);
+            }
         }
-        Slot cached = log.cached(number);
-        return cached == null && use == Use.PAST ? log.readCopy(number) : cached;
+        Slot cached = log.cached(name);
+        return cached == null && use == Use.PAST ? log.readCopy(name) : cached;
     }
 
     /** Reads the next slot, and meanwhile fetches some that follow it. */
@@ -123,7 +127,7 @@ public final class SlotReader implements AutoCloseable {
         AtomicReference<@Nullable Slot> slot = new AtomicReference<>();
         storage.resources().cores().forEachBlocking((int) Math.min(last - next + 1, Math.max(1, width)), i -> {
             if (i == 0) {
-                slot.set(log.read(next, use == Use.KEEP));
+                slot.set(log.read(log.terms().nameOf(next), use == Use.KEEP));
             } else if (lacks(next + i)) {
                 fetch(next + i);
             }
@@ -133,7 +137,8 @@ public final class SlotReader implements AutoCloseable {
 
     /** Does nothing if there is no memory for the slot. */
     private void fetch(long number) {
-        String name = Log.nameOf(number);
+        SlotName slot = log.terms().nameOf(number);
+        String name = slot.objectName();
         AtomicReference<byte @Nullable []> small = new AtomicReference<>();
         Allowance.Share memory = null;
         try {
@@ -148,7 +153,7 @@ public final class SlotReader implements AutoCloseable {
             }
             byte[] bytes = small.get() != null ? small.get() : storage.store().read(name);
             if (bytes != null) {
-                fetched.put(number, new Fetched(bytes, memory == null ? () -> {} : memory::close));
+                fetched.put(number, new Fetched(slot, bytes, memory == null ? () -> {} : memory::close));
                 memory = null;
             }
         } catch (CorruptException absentOrOversized) {

@@ -29,7 +29,7 @@ public final class Strays {
 
     private @Nullable Long readOrigin() {
         try {
-            Slot first = Envelope.SLOT.read(store, Log.nameOf(0), Slot.class);
+            Slot first = Envelope.SLOT.read(store, SlotName.ofFence(0).objectName(), Slot.class);
             return first == null ? null : first.term();
         } catch (CorruptException e) {
             return null;

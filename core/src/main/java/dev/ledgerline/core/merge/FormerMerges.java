@@ -1,7 +1,6 @@
 package dev.ledgerline.core.merge;
 
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotSearch;
 import dev.ledgerline.core.replay.Listing;
@@ -54,7 +53,7 @@ public final class FormerMerges {
         long fromSlot = state.createdSlot();
         try {
             long young = SlotSearch.firstReaching(table.log(), first, state.slot(), Slot::timeMillis, cutoffMillis);
-            byte[] slot = young > state.slot() ? null : store.read(Log.nameOf(young));
+            byte[] slot = young > state.slot() ? null : store.read(table.log().nameOf(young));
             if (young > state.slot() || (slot != null && Envelope.formatOf(slot) > 1)) {
                 return List.of();
             }

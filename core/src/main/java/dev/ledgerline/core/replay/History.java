@@ -238,16 +238,17 @@ public final class History {
         roots.write(state);
     }
 
-    /** Returns null if cleanup or a new slot overtook the replay. */
+    /** Returns null if cleanup or a new term overtook the replay. */
     private @Nullable TableState tryNewest(Predicate<RunId> avoided) {
         TableState base = base(roots::newestFirst, avoided);
         long firstNeeded = Math.max(0, base.slot());
+        long newestTerm = log.terms().newest();
         try {
             TableState state = new Replay(storage, log, Transitions.avoiding(storage, avoided), base).toEnd();
             requireEnd(state.slot());
             return log.floor() > firstNeeded ? null : state;
         } catch (CorruptException e) {
-            if (log.floor() > firstNeeded) {
+            if (log.floor() > firstNeeded || log.terms().newest() > newestTerm) {
                 return null;
             }
             throw e;

@@ -57,7 +57,14 @@ public final class Replay {
         return log.readToEndWithin(slots, state.slot() + 1, this::applyUnsynced) ? durable() : null;
     }
 
+    /** The first fence of format 3 ends what earlier formats wrote, whatever they had in flight. */
     private void applyUnsynced(Slot slot) {
+        if (state.stamp() != null && slot.stamp() == null) {
+            return;
+        }
+        if (slot.number() != state.slot() + 1) {
+            throw CorruptException.missing(log.nameOf(state.slot() + 1));
+        }
         apply(slot, Long.MAX_VALUE);
         unsynced = slot;
     }
@@ -128,7 +135,7 @@ public final class Replay {
             });
         }
         if (!arrived.test(state)) {
-            throw CorruptException.missing(Log.nameOf(state.slot() + 1));
+            throw CorruptException.missing(log.nameOf(state.slot() + 1));
         }
         return state;
     }
@@ -137,9 +144,13 @@ public final class Replay {
     private void step(Slot slot, long lastVersion) {
         if (!slot.isFence() && !state.isSequencedBy(slot.term()) && !log.isVoid(slot, 0)) {
             throw new CorruptException(
-                    Log.nameOf(slot.lastConfirmed()), "slot " + slot.number() + " was written after other contents");
+                    log.nameOf(slot.lastConfirmed()), "slot " + slot.number() + " was written after other contents");
         }
-        state = transitions.apply(state, slot, lastVersion);
+        TableState next = transitions.apply(state, slot, lastVersion);
+        if (next.termOrdinal() > state.termOrdinal()) {
+            log.requireNoConfirmedSlotBehind(slot);
+        }
+        state = next;
     }
 
     private void apply(Slot slot, long lastVersion) {

@@ -82,7 +82,7 @@ public final class Roots {
         SlotId last = new SlotId(state.slot(), state.stamp());
         if (!log.holdsOrHasPassed(last)) {
             log.binding().requireInForce();
-            throw Log.lacks(last);
+            throw log.lacks(last);
         }
         Envelope.ROOT.create(store, RootName.of(root).objectName(), root);
         return root;
@@ -108,6 +108,7 @@ public final class Roots {
             strays.add(name);
             throw new CorruptException(name.objectName(), "it belongs to an earlier table whose folder was removed");
         }
+        root.chain().inform(log.terms());
         long definitionBytes = root.identity() == null ? 0 : DefinitionSize.of(root.definition());
         cache.put(
                 new CacheKey(this, name),

@@ -2,6 +2,7 @@ package dev.ledgerline.core.replay;
 
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.store.Store;
 
 /** When things reached the store, by its own dates. A commit's date is earlier if its writer stood still. Thread-safe. */
@@ -10,8 +11,8 @@ public record StoreDates(Store logFolder) {
     public static final long RESOLUTION_MILLIS = 1000;
 
     /** The later of a slot's own date and the store's, unless that lies after {@code nowMillis} and so is wrong. */
-    long of(Slot slot, long nowMillis) {
-        long storedMillis = logFolder.storedMillis(Log.nameOf(slot.number())).orElse(Long.MIN_VALUE);
+    long of(Log log, Slot slot, long nowMillis) {
+        long storedMillis = logFolder.storedMillis(log.nameOf(slot.number())).orElse(Long.MIN_VALUE);
         boolean isLate = storedMillis > slot.timeMillis() + RESOLUTION_MILLIS
                 && storedMillis <= nowMillis + 2 * RESOLUTION_MILLIS
                 && reachBackTo(slot.timeMillis());
@@ -20,6 +21,7 @@ public record StoreDates(Store logFolder) {
 
     /** False if the table has been copied since, which dates every object anew. The log's first slot is never deleted. */
     public boolean reachBackTo(long timeMillis) {
-        return logFolder.storedMillis(Log.nameOf(0)).orElse(Long.MAX_VALUE) <= timeMillis + RESOLUTION_MILLIS;
+        return logFolder.storedMillis(SlotName.ofFence(0).objectName()).orElse(Long.MAX_VALUE)
+                <= timeMillis + RESOLUTION_MILLIS;
     }
 }

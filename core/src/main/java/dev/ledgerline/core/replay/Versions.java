@@ -6,6 +6,7 @@ import dev.ledgerline.api.Periods;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.log.SlotSearch;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
@@ -14,16 +15,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds versions in the log, by number or by time, and knows which of them retention has expired. Thread-safe. */
 public final class Versions {
-    private static final Pattern SLOT_NAME = Pattern.compile("log/\\d{12}/(\\d{12})");
 
     private final Log log;
     private final RetentionClock clock;
@@ -76,9 +75,9 @@ public final class Versions {
 
     /** Has the log begin after the object of {@code loss}, if that is a slot which no retained version needs. */
     public void giveUpIfUnneeded(CorruptException loss, TableState head) {
-        Matcher slot = SLOT_NAME.matcher(loss.objectName());
-        if (head.exists() && slot.matches()) {
-            start.movePast(Long.parseLong(slot.group(1)), head, cutoffMillis(head));
+        Optional<SlotName> slot = SlotName.parse(loss.objectName());
+        if (head.exists() && slot.isPresent()) {
+            start.movePast(slot.get().number(), head, cutoffMillis(head));
         }
     }
 
@@ -140,7 +139,7 @@ public final class Versions {
         }
         Slot next = slotOf(head, version + 1);
         long replacedMillis =
-                next.timeMillis() < cutoffMillis ? dates.of(next, clock.latestMillis()) : next.timeMillis();
+                next.timeMillis() < cutoffMillis ? dates.of(log, next, clock.latestMillis()) : next.timeMillis();
         if (replacedMillis >= cutoffMillis) {
             retained = new Landmark(head.createdSlot(), version, replacedMillis);
         }
@@ -181,7 +180,7 @@ public final class Versions {
         Landmark known = lastDated;
         if (known == null || known.createdSlot() != head.createdSlot() || known.version() != version) {
             Slot slot = slotOf(head, version);
-            long millis = dates.of(slot, clock.latestMillis());
+            long millis = dates.of(log, slot, clock.latestMillis());
             known = new Landmark(head.createdSlot(), version, millis > slot.timeMillis() ? millis : Long.MIN_VALUE);
             lastDated = known;
         }
@@ -241,7 +240,7 @@ public final class Versions {
             return reached.get() < last;
         });
         if (reached.get() < last) {
-            throw CorruptException.missing(Log.nameOf(next.get()));
+            throw CorruptException.missing(log.nameOf(next.get()));
         }
     }
 
@@ -270,7 +269,7 @@ public final class Versions {
                 ? new LedgerlineException(
                         ErrorCode.CORRUPT,
                         what + " cannot be read: the log lacks slots before "
-                                + Log.nameOf(kept(head).firstSlot())
+                                + log.nameOf(kept(head).firstSlot())
                                 + " that are within the table's retention. Run verify, which names them.")
                 : expired(what, head);
     }

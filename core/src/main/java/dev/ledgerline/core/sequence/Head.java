@@ -4,7 +4,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.Phase;
@@ -40,6 +39,7 @@ public final class Head {
     private final History history;
     private final Leadership leadership;
     private final Marker marker;
+    private final Fences fences;
     private final LogCheck check;
     private final Audit audit;
     private final TailReader reader;
@@ -71,11 +71,11 @@ public final class Head {
         this.leadership = leadership;
         this.check = new LogCheck(storage, log, history);
         this.audit = new Audit(log, history, check);
-        this.marker = new Marker(log, platform, List.of(() -> log.holds(LogCheck.lastOf(peek())), () -> !log.binding()
-                .hasSuccessor()));
+        this.marker = new Marker(log, platform);
+        this.fences = new Fences(log, platform, check, this::lookNow);
         this.reader = new TailReader(storage, log, history, leadership, check, marker, setBack);
         this.watermark = new HighWatermark(
-                log, platform, marker, leadership, lastSlot::get, found -> sequencersWord.applyAsLong(found));
+                log, platform, marker, fences, leadership, this::peek, found -> sequencersWord.applyAsLong(found));
         this.probes = new Combiner<>(platform, this::runProbe);
     }
 
@@ -111,7 +111,20 @@ public final class Head {
                 proof.cancel();
             }
         }
+        if (isOwnEndInDirectory(known)) {
+            return work.apply(known);
+        }
         return work.apply(probe(storage.store().isRemote() ? null : wordAt(peek())));
+    }
+
+    /** Followers serve a directory's slots before their sequencer has confirmed them, so none may be in flight. */
+    private boolean isOwnEndInDirectory(TableState known) {
+        Sequencer own = leadership.sequencer();
+        return !storage.store().isRemote()
+                && own != null
+                && own.hasSentNothingAfter(known)
+                && !check.isStopped()
+                && Trace.get(Phase.PROOF, () -> own.isMarked() && log.isStored(known.slot()));
     }
 
     private TailReader.@Nullable Word wordAt(TableState known) {
@@ -163,16 +176,19 @@ public final class Head {
         return probe.found;
     }
 
-    /** The state at the end of the log. It may be ahead of the sequencer, so only a takeover may rest on it. */
+    /** The state at the end of the log. Its last slots may yet be left out, so only a takeover may rest on it. */
     public TableState look() {
         return reader.inTurnIfAbsent(sinceLastMove(), this::lookNow);
     }
 
     /** The last slots that this process has answered from, or may be about to. Reads nothing. */
-    List<SlotId> seen() {
+    List<LogCheck.Seen> seen() {
         Sequencer own = leadership.sequencer();
-        List<SlotId> seen = new ArrayList<>(own == null ? List.of() : own.storedInFlight());
-        seen.add(LogCheck.lastOf(peek()));
+        List<LogCheck.Seen> seen = new ArrayList<>();
+        if (own != null) {
+            own.storedInFlight().forEach(slot -> seen.add(new LogCheck.Seen(slot, false)));
+        }
+        seen.add(new LogCheck.Seen(LogCheck.lastOf(peek()), true));
         return seen;
     }
 
@@ -185,7 +201,15 @@ public final class Head {
         audit.run(peek(), true);
     }
 
-    /** The same for background work, in which a follower leaves the listings to the sequencer. */
+    /** For background work. Reads rest on the marker alone, which a restore by hand can spare. */
+    public void requireOwnLastSlot() {
+        TableState known = peek();
+        if (leads(known)) {
+            check.requireBase(LogCheck.lastOf(known));
+        }
+    }
+
+    /** Like {@link #audit} for background work, in which a follower leaves the listings to the sequencer. */
     public void auditAsUsual() {
         TableState known = peek();
         audit.run(known, known.sequencer() == null || leads(known));
@@ -236,17 +260,22 @@ public final class Head {
         if (rebuilt.layout().named().anyMatch(damaged::contains)) {
             return false;
         }
-        replace(rebuilt);
-        return true;
+        return replace(rebuilt) || rebuild(damaged);
     }
 
     /** Starts again from the newest root, like a process that has met no damage yet. */
     public void reload() {
-        replace(history.newest(List.of(), Set.of()));
+        if (!replace(history.newest(List.of(), Set.of()))) {
+            reload();
+        }
     }
 
     Marker marker() {
         return marker;
+    }
+
+    Fences fences() {
+        return fences;
     }
 
     LogCheck check() {
@@ -281,10 +310,13 @@ public final class Head {
     }
 
     /** {@code next} may be a few slots behind the state that it replaces, which the next probe makes up for. */
-    private void replace(TableState next) {
-        watermark.makeServable(next);
+    private boolean replace(TableState next) {
+        if (!watermark.makeServable(next)) {
+            return false;
+        }
         lastSlot.accumulateAndGet(next.slot(), Math::max);
         probes.alone("catching up with the log", () -> state.set(next));
+        return true;
     }
 
     private void runProbe() {
@@ -324,7 +356,9 @@ public final class Head {
                         word != null && word.term().equals(end.sequencer()) && !marker.isGone(word.term());
                 return new Reading(known, !isVouchedFor && check.corroborate(end) ? reader.readToEnd(end, null) : end);
             });
-            watermark.makeServable(reading.end);
+            if (!watermark.makeServable(reading.end)) {
+                continue;
+            }
             if (offer(reading.known, reading.end)) {
                 return;
             }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.runtime.Platform;
@@ -7,42 +8,54 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
-/** Keeps a slot that was found in the store from being served before its sequencer knows of it. Thread-safe. */
+/**
+ * Keeps a slot that was found in the store from being served while the next term could still leave it out, or before its
+ * sequencer knows of it. Thread-safe.
+ */
 final class HighWatermark {
-    /** A sequencer that has more to write confirms a slot with its next, well within this. */
-    private static final Duration QUIET = Duration.ofMillis(200);
+    /** A sequencer that lives confirms a slot with its next, or with a milestone, well within this. */
+    private static final Duration QUIET = Duration.ofSeconds(1);
 
+    private static final Duration LONG_IDLE = Duration.ofSeconds(2);
     private static final Duration LOOKS_APART = Duration.ofMillis(20);
+
+    /** Allows for the rates of clocks. */
+    private static final Duration MARGIN = Duration.ofMillis(200);
 
     private final Log log;
     private final Platform platform;
     private final Marker marker;
+    private final Fences fences;
     private final Leadership leadership;
-    private final LongSupplier lastSlot;
+    private final Supplier<TableState> served;
     private final ToLongFunction<TableState> sequencersWord;
 
-    /** A command that reads the store itself may have no right to delete, and answers no coordinator's clients. */
+    /** A command that reads the store itself may have no right to change it, and answers no coordinator's clients. */
     private volatile boolean isCoordinator = true;
 
     /**
-     * @param lastSlot the last that this process has confirmed or may have served
+     * @param served a state that this process may serve
      * @param sequencersWord the sequencer's last slot, or -1
      */
     HighWatermark(
             Log log,
             Platform platform,
             Marker marker,
+            Fences fences,
             Leadership leadership,
-            LongSupplier lastSlot,
+            Supplier<TableState> served,
             ToLongFunction<TableState> sequencersWord) {
         this.log = log;
         this.platform = platform;
         this.marker = marker;
+        this.fences = fences;
         this.leadership = leadership;
-        this.lastSlot = lastSlot;
+        this.served = served;
         this.sequencersWord = sequencersWord;
     }
 
@@ -50,59 +63,95 @@ final class HighWatermark {
         isCoordinator = false;
     }
 
-    /** Whether no read that takes the sequencer's word can fall behind {@code found}, as far as that is plain to see. */
+    /** Whether it is plain to see that {@code found} may be served. Reads nothing. */
     boolean isServable(TableState found) {
-        if (!marker.isInForce(found.sequencer()) || found.slot() <= lastSlot.getAsLong() || leadership.leads(found)) {
+        TableState known = served.get();
+        return found.slot() < 0
+                || found.endsWithFence()
+                || (found.stamp() == null && !marker.isInForce(found.sequencer()))
+                || (found.slot() <= known.slot()
+                        && known.digestAt(found.slot()).equals(OptionalLong.of(found.digest())));
+    }
+
+    /** Returns false if the last slot of {@code found} came too late for its term, so that the log must be read again. */
+    boolean makeServable(TableState found) {
+        if (isServable(found)) {
             return true;
         }
-        // Before a term's first write, all that there is to serve came from terms whose markers are gone.
-        Slot last = log.read(found.slot());
-        return last != null && (last.isFence() || !found.isSequencedBy(last.term()));
+        // In formats 1 and 2, a slot that exists is in the log.
+        Slot.Stamp stamp = found.stamp();
+        if (stamp != null && (!log.markers().exists(stamp.term()) || log.terms().newest() > found.termOrdinal())) {
+            return unlessDenied(() -> fences.awaitVerdict(found));
+        } else if (stamp != null && found.successor() != null) {
+            return revoke(() -> log.markers().delete(stamp.term()));
+        }
+        return awaitConfirmation(found) || revoke(() -> marker.revoke(found.sequencer()));
     }
 
     /**
-     * Waits until the sequencer is known to have confirmed the last slot of {@code found}, or else ends its word. One that
-     * answers is waited for, since it stops doing so once a slot has been in flight for {@link Sequencer#WORD_LASTS}.
+     * Whether no read that takes the sequencer's word can fall behind {@code found}. A sequencer that answers is waited for,
+     * since it stops doing so once a slot has been in flight for {@link Sequencer#WORD_LASTS}.
      */
-    void makeServable(TableState found) {
+    private boolean awaitConfirmation(TableState found) {
+        Entry.Fence term = found.sequencer();
+        if (term == null || !marker.isInForce(term) || leadership.leads(found)) {
+            return true;
+        }
         List<Long> later = List.of();
         long quietSinceNanos = platform.nanoTime();
-        for (int unanswered = 0; !isServable(found); ) {
+        for (int unanswered = 0; !isServable(found); platform.sleep(LOOKS_APART)) {
             long word = sequencersWord.applyAsLong(found);
             if (word >= found.slot()) {
-                return;
+                return true;
             }
             unanswered = word < 0 ? unanswered + 1 : 0;
             List<Long> listed = log.list(found.slot() + 1, 2 * Log.MAX_IN_FLIGHT);
-            Slot newest = listed.isEmpty() ? null : log.read(listed.get(listed.size() - 1));
-            if (newest != null && !newest.isStray() && newest.lastConfirmed() >= found.slot()) {
-                // If another term wrote it, the marker is gone.
-                return;
+            if (isConfirmedBy(listed, found) || hasMilestone(found) || !marker.exists(term)) {
+                return true;
             } else if (!listed.equals(later)) {
                 later = listed;
                 quietSinceNanos = platform.nanoTime();
             } else if (unanswered > 1
                     && (platform.nanoTime() - quietSinceNanos >= QUIET.toNanos() || isLongIdle(found))) {
-                revokeToServe(found);
-                return;
+                return false;
             }
-            platform.sleep(LOOKS_APART);
         }
+        return true;
     }
 
-    private void revokeToServe(TableState found) {
+    private boolean isConfirmedBy(List<Long> later, TableState found) {
+        Slot newest = later.isEmpty() ? null : log.read(later.get(later.size() - 1));
+        return newest != null && !newest.isStray() && newest.lastConfirmed() >= found.slot();
+    }
+
+    private boolean hasMilestone(TableState found) {
+        return log.milestones()
+                .newest()
+                .filter(reached -> reached.slot() >= found.slot())
+                .isPresent();
+    }
+
+    private boolean revoke(Runnable deletion) {
+        return unlessDenied(() -> {
+            deletion.run();
+            return true;
+        });
+    }
+
+    private boolean unlessDenied(BooleanSupplier change) {
         try {
-            marker.revoke(found.sequencer());
+            return change.getAsBoolean();
         } catch (StoreException e) {
             if (isCoordinator || !e.isDenied()) {
                 throw e;
             }
-            // By then the sequencer has confirmed the slot, or gives no word. The rest allows for clocks' rates.
-            platform.sleep(Sequencer.WORD_LASTS.plus(QUIET));
+            // By then the sequencer has confirmed the slot, or gives no word.
+            platform.sleep(Sequencer.WORD_LASTS.plus(MARGIN));
+            return true;
         }
     }
 
     private boolean isLongIdle(TableState found) {
-        return platform.nowMillis() - found.timeMillis() > 10 * QUIET.toMillis();
+        return platform.nowMillis() - found.timeMillis() > LONG_IDLE.toMillis();
     }
 }

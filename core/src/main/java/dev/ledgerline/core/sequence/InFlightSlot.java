@@ -1,6 +1,7 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.catalog.TableEndedException;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotId;
@@ -20,16 +21,13 @@ final class InFlightSlot {
 
     enum Outcome {
         PENDING,
-        /** The slot is durable. For a draft without entries: no fence was in its place. */
+        /** The slot is in the log. For a draft without entries: no other term has begun. */
         WON,
-        /** A fence is in its place. */
+        /** The term has ended before it. */
         LOST,
         /** The store did not tell, and must be asked again before anything more is drafted. */
         IN_DOUBT,
-        /**
-         * The term is over, and the slot may or may not be in the log: it may have been there until cleanup freed its
-         * place, or it may have the place of a fence that was lost, or follow a slot that was.
-         */
+        /** The table has stopped or ended, and the slot may or may not be in its log. */
         OVERTAKEN
     }
 
@@ -40,7 +38,7 @@ final class InFlightSlot {
     final @Nullable Slot slot;
 
     /** Why it is {@link Outcome#OVERTAKEN}. */
-    volatile String doubt = "another coordinator took over meanwhile";
+    volatile String doubt = "";
 
     volatile boolean isStored;
 
@@ -48,15 +46,17 @@ final class InFlightSlot {
     Outcome outcome = Outcome.PENDING;
     private boolean answered;
 
+    private final long ordinal;
     private final Log log;
     private final WriteCheck check;
     private final SlotId confirmed;
     private final Platform platform;
     private volatile byte @Nullable [] bytes;
 
-    InFlightSlot(Draft draft, long term, SlotId confirmed, Log log, WriteCheck check, Platform platform) {
+    InFlightSlot(Draft draft, Entry.Fence term, SlotId confirmed, Log log, WriteCheck check, Platform platform) {
         this.draft = draft;
-        this.slot = draft.isEmpty() ? null : draft.toSlot(term, confirmed.number());
+        this.slot = draft.isEmpty() ? null : draft.toSlot(term.term(), confirmed.number());
+        this.ordinal = term.ordinal();
         this.log = log;
         this.check = check;
         this.confirmed = confirmed;
@@ -64,7 +64,7 @@ final class InFlightSlot {
         this.sentNanos = platform.nanoTime();
     }
 
-    /** Resends the same bytes until the slot is known to be filled, by them or by others, or throws. */
+    /** Resends the same bytes until the outcome is known, or throws. */
     Outcome send() {
         while (true) {
             try {
@@ -100,11 +100,13 @@ final class InFlightSlot {
 
     private Outcome fill(Slot slot) {
         try {
-            if (check.beside(confirmed, () -> log.fill(slot, bytes()))) {
-                isStored = true;
-                return check.isInLog(confirmed, draft.result()) ? Outcome.WON : Outcome.OVERTAKEN;
-            }
-            return log.floor() > slot.number() ? Outcome.OVERTAKEN : Outcome.LOST;
+            Runnable write = () -> {
+                if (!isStored) {
+                    log.put(ordinal, slot, bytes());
+                    isStored = true;
+                }
+            };
+            return check.isInLog(confirmed, draft.result(), write) ? Outcome.WON : Outcome.LOST;
         } catch (CorruptException | TableEndedException e) {
             doubt = e.detail();
             return Outcome.OVERTAKEN;
@@ -114,7 +116,7 @@ final class InFlightSlot {
     /** A refusal, or "nothing to do", is an answer too, and must not come from old state. */
     private Outcome checkEnd() {
         try {
-            return draft.tickets().stream().allMatch(ticket -> ticket.bounced) || check.isEnd(confirmed, draft.base())
+            return draft.tickets().stream().allMatch(ticket -> ticket.bounced) || check.isEnd(confirmed)
                     ? Outcome.WON
                     : Outcome.LOST;
         } catch (TableEndedException e) {

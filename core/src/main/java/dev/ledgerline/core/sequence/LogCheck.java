@@ -31,7 +31,10 @@ final class LogCheck {
     private final Log log;
     private final History history;
     private volatile @Nullable SlotId lost;
-    private volatile Supplier<List<SlotId>> seenByOthers = List::of;
+    private volatile Supplier<List<Seen>> seenByOthers = List::of;
+
+    /** A slot that a process knows the store to have had. A fence may leave out one that is not confirmed. */
+    record Seen(SlotId slot, boolean confirmed) {}
 
     LogCheck(Storage storage, Log log, History history) {
         this.history = history;
@@ -98,7 +101,7 @@ final class LogCheck {
         throw stopFor(last);
     }
 
-    void askOthersWith(Supplier<List<SlotId>> rollCall) {
+    void askOthersWith(Supplier<List<Seen>> rollCall) {
         seenByOthers = rollCall;
     }
 
@@ -109,14 +112,25 @@ final class LogCheck {
      * @return whether one has seen a later slot, which the log has by now
      */
     boolean corroborate(TableState end) {
-        List<SlotId> seen = new ArrayList<>();
+        List<Seen> seen = new ArrayList<>();
         together(() -> seen.addAll(seenByOthers.get()), this::heedNotices);
         together(seen.stream()
                 .distinct()
-                .filter(slot -> !slot.equals(lastOf(end)))
-                .<Runnable>map(slot -> () -> requireBase(slot))
+                .filter(one -> !one.slot().equals(lastOf(end)))
+                .<Runnable>map(one -> () -> require(one, end))
                 .toArray(Runnable[]::new));
-        return seen.stream().anyMatch(slot -> slot.number() > end.slot());
+        return seen.stream().anyMatch(one -> one.confirmed() && one.slot().number() > end.slot());
+    }
+
+    private void require(Seen seen, TableState end) {
+        Slot.Stamp stamp = seen.slot().stamp();
+        if (seen.confirmed()
+                || (stamp != null
+                        && end.isSequencedBy(stamp.term())
+                        && !log.holds(seen.slot())
+                        && log.terms().newest() == end.termOrdinal())) {
+            requireBase(seen.slot());
+        }
     }
 
     /** Stops the table for what other processes have missed, or if it has not got as far as its milestone. */
@@ -129,7 +143,7 @@ final class LogCheck {
         log.milestones()
                 .newest()
                 .map(Milestones.Milestone::slotId)
-                .filter(reached -> !log.holds(reached) && !log.list(0, 1).isEmpty())
+                .filter(reached -> !log.holds(reached) && !log.isGone())
                 .ifPresent(this::require);
     }
 
@@ -152,14 +166,14 @@ final class LogCheck {
     /** A table that has been dropped or replaced is not damaged, whatever has become of its log. */
     private CorruptException stopFor(SlotId missed) {
         log.binding().requireInForce();
-        CorruptException loss = Log.lacks(missed);
+        CorruptException loss = log.lacks(missed);
         if (!missed.equals(lost)) {
             LOG.error("{} is stopped. {}", storage.store().location(), loss.detail());
         }
         lost = missed;
         // A notice would make the folders of a log that has been moved away, which would be in the way of its return.
         tryTo("leave a notice", () -> {
-            if (!log.notices().list().contains(missed) && !log.list(0, 1).isEmpty()) {
+            if (!log.notices().list().contains(missed) && !log.isGone()) {
                 log.notices().leave(missed);
             }
         });

@@ -1,7 +1,6 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
@@ -20,7 +19,7 @@ public final class RollCall {
     private final Roster roster;
     private final Feed.Line line;
 
-    private record Answer(String incarnation, List<SlotId> seen) {}
+    private record Answer(String incarnation, List<LogCheck.Seen> seen) {}
 
     private RollCall(TableLog table, Roster roster, Feed.Line line) {
         this.table = table;
@@ -51,9 +50,9 @@ public final class RollCall {
                         : new Answer(incarnationOf(table), table.head().seen()));
     }
 
-    private List<SlotId> seenByOthers() {
+    private List<LogCheck.Seen> seenByOthers() {
         List<Roster.Member> members = table.binding().record() == null ? List.of() : roster.reachable();
-        List<SlotId> seen = new CopyOnWriteArrayList<>();
+        List<LogCheck.Seen> seen = new CopyOnWriteArrayList<>();
         SideBySide.run(
                 table.storage().platform(),
                 members.stream()
@@ -62,7 +61,7 @@ public final class RollCall {
         return seen;
     }
 
-    private List<SlotId> seenBy(Roster.Member member) {
+    private List<LogCheck.Seen> seenBy(Roster.Member member) {
         byte[] reply =
                 line.ask(member.address(), () -> Feed.Question.rollCall(member.process(), roster.process()), PATIENCE);
         if (!Envelope.MESSAGE.isIntact(reply)) {

@@ -35,7 +35,7 @@ public final class Sequencer {
     private static final int PREPARATIONS = 6;
 
     /** Slots that are not full are spread over the time of one write, or they would all leave together and then none. */
-    private static final int SLOTS_PER_WRITE = 4;
+    private static final int SLOTS_PER_WRITE = 10;
 
     private static final int WORTH_A_SLOT = 48;
 
@@ -58,11 +58,21 @@ public final class Sequencer {
     private long usualWriteNanos;
     private Forgetting forgetting = Forgetting.NONE;
 
-    /** @param start the state that the takeover ended with */
-    Sequencer(Storage storage, Log log, Head head, Leadership leadership, Entry.Fence fence, TableState start) {
+    /**
+     * @param start the state that the takeover ended with
+     * @param isCondemned whether the marker may outlast the table
+     */
+    Sequencer(
+            Storage storage,
+            Log log,
+            Head head,
+            Leadership leadership,
+            Entry.Fence fence,
+            TableState start,
+            boolean isCondemned) {
         this.log = log;
         this.head = head;
-        this.check = new WriteCheck(storage, log, head, fence, start.slot());
+        this.check = new WriteCheck(storage, log, head, fence, start.slot(), isCondemned);
         this.leadership = leadership;
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);
@@ -110,6 +120,11 @@ public final class Sequencer {
     /** In this term, with the slots in flight. */
     public synchronized Forgetting forgetting() {
         return forgetting;
+    }
+
+    /** Asks the store whether nobody has set out to end the term, or the table. */
+    boolean isMarked() {
+        return check.isMarked();
     }
 
     RecentSlots recent() {
@@ -343,7 +358,7 @@ public final class Sequencer {
         if (more != null) {
             forgetting = more.after(forgetting);
         }
-        InFlightSlot flight = new InFlightSlot(draft, term(), confirmed, log, check, platform);
+        InFlightSlot flight = new InFlightSlot(draft, fence, confirmed, log, check, platform);
         flights.add(flight);
         lastSent = draft.result().slot();
         return flight;
@@ -393,7 +408,7 @@ public final class Sequencer {
                 }
                 case WON -> confirm(flights.remove(), answers);
                 case LOST, OVERTAKEN -> {
-                    // The slots behind a lost one are void. Behind a mere check, each has its own outcome.
+                    // The slots behind a lost one are left out too. Behind a mere check, each has its own outcome.
                     for (int left = first.slot == null ? 1 : flights.size(); left > 0; left--) {
                         answers.add(answer(
                                 flights.remove(),

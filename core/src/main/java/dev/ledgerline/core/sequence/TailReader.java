@@ -127,7 +127,7 @@ final class TailReader {
         TableState end = history.newest(known.upkeep().damaged(), Set.of());
         SlotId last = LogCheck.lastOf(end);
         if (end.upkeep().checkpointSlot() == end.slot() && !log.holdsOrHasPassed(last)) {
-            throw Log.lacks(last);
+            throw log.lacks(last);
         }
         return end;
     }
@@ -154,7 +154,7 @@ final class TailReader {
         TableState near = isHeld.get() ? followed.get() : null;
         TableState end = near == null ? newest(known) : near;
         if (end.slot() < Math.max(known.slot(), word == null ? -1 : word.lastSlot())) {
-            throw CorruptException.missing(Log.nameOf(end.slot() + 1));
+            throw CorruptException.missing(log.nameOf(end.slot() + 1));
         }
         return end;
     }

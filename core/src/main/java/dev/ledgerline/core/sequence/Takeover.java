@@ -13,7 +13,8 @@ import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,12 +25,6 @@ public final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
     private static final int MAX_ROUNDS = 6;
     private static final int MARKER_ATTEMPTS = 3;
-
-    /** A successor that deleted the marker has long written its fences by then. */
-    private static final Duration RENEW_AFTER = Duration.ofSeconds(1);
-
-    /** A marker that is lost again within this doubles the wait, since each renewal stops commits for a moment. */
-    private static final Duration LONGEST_RENEW_AFTER = Duration.ofMinutes(1);
 
     private final Storage storage;
     private final Log log;
@@ -42,7 +37,6 @@ public final class Takeover {
     // Only the thread that renews uses these.
     private Entry.@Nullable Fence unmarked;
     private long unmarkedNanos;
-    private long renewAfterNanos;
 
     Takeover(Storage storage, Log log, Head head, Leadership leadership) {
         this.storage = storage;
@@ -56,7 +50,7 @@ public final class Takeover {
 
     /** Tries to become the sequencer, unless that has changed since {@code seen}. */
     public void attempt(TableState seen, String address) {
-        log.binding().yieldTo(seen.successor());
+        yieldToSealIn(seen);
         if (leadership.isResigning()) {
             throw LedgerlineException.busy("This coordinator is shutting down. Nothing was written. Try another.");
         }
@@ -74,7 +68,7 @@ public final class Takeover {
         }
     }
 
-    /** Begins a new term if this one has long been without a marker, so that reads need not probe. One thread at a time. */
+    /** Begins a new term if this one has long been without a marker, before a write has to. One thread at a time. */
     public void renewIfUnmarked() {
         TableState state = head.peek();
         Entry.Fence own = state.sequencer();
@@ -86,13 +80,9 @@ public final class Takeover {
             return;
         }
         if (!own.equals(unmarked)) {
-            long lastedNanos = platform.nanoTime() - unmarkedNanos - renewAfterNanos;
-            renewAfterNanos = unmarked == null || lastedNanos > LONGEST_RENEW_AFTER.toNanos()
-                    ? RENEW_AFTER.toNanos()
-                    : Math.min(2 * renewAfterNanos, LONGEST_RENEW_AFTER.toNanos());
             unmarked = own;
             unmarkedNanos = platform.nanoTime();
-        } else if (platform.nanoTime() - unmarkedNanos >= renewAfterNanos) {
+        } else if (platform.nanoTime() - unmarkedNanos >= Fences.WRITTEN_WITHIN.toNanos()) {
             inTurn(() -> succeed(own, own.address()));
         }
     }
@@ -127,17 +117,23 @@ public final class Takeover {
         inTurn(this::endTerm);
     }
 
-    /** Comes before an entry that ends the term, since the log then names none whose marker a reader could delete. */
-    public void revokeMarker() {
-        head.marker().revoke(head.peek().sequencer());
-    }
-
+    /** The marker stays, since it shows a reader that the last slot is in the log. */
     private void endTerm() {
         TableState state = head.peek();
         Sequencer sequencer = leadership.sequencer();
         if (sequencer != null && state.isSequencedBy(sequencer.term())) {
-            head.marker().revoke(state.sequencer());
-            sequencer.submit(draft -> List.of(new Entry.Resigned()));
+            sequencer.submit(new Proposal() {
+                @Override
+                public List<Entry> decide(TableState draft) {
+                    return List.of(new Entry.Resigned());
+                }
+
+                /** Whoever finds it then has no commit to serve that this process has yet to confirm. */
+                @Override
+                public boolean opensSlot() {
+                    return true;
+                }
+            });
             head.check().recordMilestone(head.peek());
         }
     }
@@ -157,106 +153,97 @@ public final class Takeover {
                 && (leadership.leads(known) || !Objects.equals(known.sequencer(), seen.sequencer()));
     }
 
-    private void succeed(Entry.@Nullable Fence predecessor, String address) {
-        TableState state = head.look();
-        log.binding().yieldTo(state.successor());
-        state.features().requireWritable();
-        if (!Objects.equals(state.sequencer(), predecessor)) {
-            head.probe();
-            return;
-        }
-        if (predecessor != null && predecessor.isStray()) {
-            // The term that it ended still has its marker.
-            log.markers().deleteAllBut(predecessor.term());
-        }
-        AtomicReference<Entry.@Nullable Fence> own = new AtomicReference<>();
-        List<Runnable> markers = List.of(
-                () -> head.marker().revoke(predecessor),
-                () -> own.set(newTerm(predecessor, address)),
-                () -> new VacuumWitnesses(storage.store()).ensureOne(state));
-        storage.resources().cores().forEachBlocking(markers.size(), i -> markers.get(i)
-                .run());
-        Entry.Fence fence = Objects.requireNonNull(own.get());
-        // A fence must not take the place of a lost slot. Whoever finds a loss after this deletes the new marker.
-        head.check().corroborate(state);
-        if (predecessor != null) {
-            leadership.end(predecessor.term());
-        }
-        TableState fenced = fence(state, fence);
-        // The last sequencer may have required a feature while the fences were on their way.
-        if (fenced != null && fenced.features().isWritable()) {
-            head.check().recordMilestone(head.peek());
-            leadership.begin(new Sequencer(storage, log, head, leadership, fence, fenced));
-            announce();
-        } else {
-            head.marker().revoke(fence);
+    /** A seal counts only once it is sure to be in the log. */
+    private void yieldToSealIn(TableState found) {
+        if (found.successor() != null) {
+            log.binding().yieldTo(head.probe().successor());
         }
     }
 
+    private void succeed(Entry.@Nullable Fence predecessor, String address) {
+        TableState seen = head.look();
+        yieldToSealIn(seen);
+        seen.features().requireWritable();
+        if (!Objects.equals(seen.sequencer(), predecessor)) {
+            head.probe();
+            return;
+        }
+        // The new marker comes first, so that a store which takes no write costs the old term nothing.
+        AtomicLong term = new AtomicLong();
+        head.check().together(() -> term.set(newTerm()), () -> new VacuumWitnesses(storage.store()).ensureOne(seen));
+        TableState end = end(seen, term.get());
+        AtomicBoolean isCondemned = new AtomicBoolean();
+        Entry.Fence fence = null;
+        if (end != null) {
+            // Whoever finds a loss or condemns the log after these looks deletes the new marker.
+            head.check()
+                    .together(
+                            () -> head.check().corroborate(end),
+                            () -> isCondemned.set(log.binding().isCondemned()));
+            fence = fence(end, term.get(), address, isCondemned.get());
+        }
+        TableState fenced = fence == null ? null : head.look();
+        if (fence != null && fenced != null && fenced.isSequencedBy(fence.term())) {
+            if (head.peek().slot() < fenced.slot()) {
+                head.probe();
+            }
+            head.check().recordMilestone(fenced);
+            leadership.begin(new Sequencer(storage, log, head, leadership, fence, fenced, isCondemned.get()));
+            announce();
+        } else {
+            log.markers().delete(term.get());
+            log.binding().yieldTo(head.probe().successor());
+        }
+    }
+
+    /** Deletes the marker of the term of {@code seen}, and returns where that then ends. Null if it is not to be followed. */
+    private @Nullable TableState end(TableState seen, long ownTerm) {
+        Entry.Fence predecessor = seen.sequencer();
+        Slot.Stamp last = seen.stamp();
+        if (predecessor != null && predecessor.isStray()) {
+            // The term that it ended still has its marker.
+            log.markers().deleteAllBut(ownTerm);
+        } else if (predecessor != null) {
+            head.marker().revoke(predecessor);
+            leadership.end(predecessor.term());
+        } else if (last != null) {
+            log.markers().delete(last.term());
+        }
+        TableState end = head.look();
+        // Earlier formats shared their slots' names, and stop at the first that they cannot read.
+        for (int round = 0; round < MAX_ROUNDS && isOfEarlierFormat(end); round++) {
+            head.fences().writeVacant(end, 0);
+            end = head.look();
+        }
+        boolean isSameTerm = isOfEarlierFormat(seen)
+                ? !isOfEarlierFormat(end) && end.termOrdinal() == 0
+                : end.digest() == seen.digest();
+        return isSameTerm && end.successor() == null && end.features().isWritable() ? end : null;
+    }
+
+    private static boolean isOfEarlierFormat(TableState state) {
+        return state.slot() >= 0 && state.stamp() == null;
+    }
+
+    /** Returns null if a rival came first. */
+    private Entry.@Nullable Fence fence(TableState end, long term, String address, boolean isCondemned) {
+        boolean givesWord = storage.store().isRemote() && !address.isEmpty() && !isCondemned;
+        Entry.Fence fence = new Entry.Fence(term, address, givesWord, end.slot() < 0 ? 0 : end.termOrdinal() + 1);
+        return head.fences().write(end, fence) ? fence : null;
+    }
+
     /** Draws another term if the store leaves the marker of the first in doubt. */
-    private Entry.Fence newTerm(Entry.@Nullable Fence predecessor, String address) {
-        boolean givesWord = storage.store().isRemote() && !address.isEmpty();
+    private long newTerm() {
         for (int attempt = 1; ; attempt++) {
             long term = platform.randomLong();
             try {
                 log.markers().create(term);
-                return new Entry.Fence(
-                        term, address, givesWord, givesWord || (predecessor != null && predecessor.wide()));
+                return term;
             } catch (StoreException e) {
                 if (attempt == MARKER_ATTEMPTS) {
                     throw e;
                 }
             }
         }
-    }
-
-    /** Fences as many slots as any predecessor can have had in flight. Returns the state after them, or null if others won. */
-    private @Nullable TableState fence(TableState start, Entry.Fence fence) {
-        TableState state = start;
-        int span = fence.wide() ? Log.MAX_IN_FLIGHT : 1;
-        int reach = 0;
-        for (int round = 0; round < (fence.wide() ? MAX_ROUNDS : 1); round++) {
-            TableState base = state;
-            storage.resources()
-                    .cores()
-                    .forEachBlocking(
-                            span - reach,
-                            i -> log.fill(new Slot(
-                                    fence.term(),
-                                    base.digest(),
-                                    base.slot() + 1 + i,
-                                    base.version(),
-                                    base.version(),
-                                    base.timeMillis(),
-                                    i,
-                                    List.of(fence))));
-            // The fences may have gone into slots that cleanup freed. Only following the log to them tells.
-            state = head.look();
-            boolean isLast = state.isSequencedBy(fence.term());
-            reach = isLast ? reachOf(fence, start.slot(), state.slot()) : 0;
-            if (reach >= span) {
-                if (head.peek().slot() < state.slot()) {
-                    head.probe();
-                }
-                return state;
-            } else if (!isLast && !Objects.equals(state.sequencer(), start.sequencer())) {
-                break;
-            }
-        }
-        head.probe();
-        return null;
-    }
-
-    /** How many slots up to {@code last} begin with {@code fence} and hold no other fence. */
-    private int reachOf(Entry.Fence fence, long after, long last) {
-        long first = last + 1;
-        for (long number = last; number > after && last - first + 1 < Log.MAX_IN_FLIGHT; number--) {
-            Slot slot = log.require(number);
-            if (slot.isFence() && slot.term() != fence.term()) {
-                break;
-            }
-            first = slot.isFence() ? number : first;
-        }
-        return (int) (last - first + 1);
     }
 }

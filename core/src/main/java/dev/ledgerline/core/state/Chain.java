@@ -1,7 +1,9 @@
 package dev.ledgerline.core.state;
 
 import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.Terms;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -21,16 +23,27 @@ public record Chain(@Tag("l") List<Link> links, @Tag("s") Slot.@Nullable Stamp l
     /** The digest until the first fence of format 3, whichever root of an earlier format a replay starts from. */
     static final long NO_DIGEST = 0;
 
-    /** Far more than there can be slots in flight, each of which may begin a term. */
     private static final int KEPT_LINKS = 64;
 
-    public static final Chain UNBEGUN = new Chain(List.of(new Link(-1, NO_DIGEST)), null);
+    public static final Chain UNBEGUN = new Chain(List.of(new Link(-1, NO_DIGEST, 0)), null);
 
-    /** The digest from a slot on. */
-    public record Link(@Tag("s") long firstSlot, @Tag("d") long digest) {}
+    /** The digest, and the ordinal of the term, from a slot on. */
+    public record Link(
+            @Tag("s") long firstSlot,
+            @Tag("d") long digest,
+            @Tag("o") long ordinal) {}
+
+    /** Spares {@code terms} the search for the fences that this knows of. */
+    public void inform(Terms terms) {
+        links.forEach(link -> terms.learn(link.ordinal(), link.firstSlot()));
+    }
+
+    Link newest() {
+        return links.get(links.size() - 1);
+    }
 
     long digest() {
-        return links.get(links.size() - 1).digest();
+        return newest().digest();
     }
 
     /** Empty if too many terms have begun since. */
@@ -48,8 +61,8 @@ public record Chain(@Tag("l") List<Link> links, @Tag("s") Slot.@Nullable Stamp l
     }
 
     /** The version and its time tie the first term of format 3 to the log before it, which has no digest. */
-    Chain withTerm(long term, long firstSlot, long version, long timeMillis) {
-        Link next = new Link(firstSlot, hash(digest(), firstSlot, term, version, timeMillis));
+    Chain withTerm(Entry.Fence term, long firstSlot, long version, long timeMillis) {
+        Link next = new Link(firstSlot, hash(digest(), firstSlot, term.term(), version, timeMillis), term.ordinal());
         return new Chain(
                 Stream.concat(links.stream().skip(links.size() < KEPT_LINKS ? 0 : 1), Stream.of(next))
                         .toList(),

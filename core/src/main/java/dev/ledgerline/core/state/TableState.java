@@ -73,6 +73,16 @@ public record TableState(
         return chain.digest();
     }
 
+    /** The ordinal of the last slot's term. */
+    public long termOrdinal() {
+        return chain.newest().ordinal();
+    }
+
+    /** Whether the last slot is a fence of format 3. */
+    public boolean endsWithFence() {
+        return slot >= 0 && slot == chain.newest().firstSlot();
+    }
+
     /** The digest as of an earlier slot, or empty if that is too many terms ago. */
     public OptionalLong digestAt(long earlierSlot) {
         return chain.digestAt(earlierSlot);
@@ -105,11 +115,6 @@ public record TableState(
 
     public boolean isSequencedBy(long term) {
         return sequencer != null && sequencer.term() == term;
-    }
-
-    /** Whether the last slot can be of {@code term}, unless it is void. After a resignation, nothing tells. */
-    public boolean mayEndWith(long term) {
-        return sequencer == null || isSequencedBy(term);
     }
 
     /** This state, if the table exists in it. */

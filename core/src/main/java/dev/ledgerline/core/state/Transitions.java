@@ -4,12 +4,12 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Layout;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.Receipts;
 import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Derivation;
 import dev.ledgerline.core.snapshot.Lineage;
@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,13 +66,16 @@ public final class Transitions {
     /** Applies {@code slot}, which follows {@code state}, but no commit after {@code lastVersion}. */
     public TableState apply(TableState state, Slot slot, long lastVersion) {
         requireSameHistory(state, slot);
-        if (state.successor() != null || (!slot.isFence() && !state.isSequencedBy(slot.term()))) {
-            // It is void: it was in flight when a fence ended its term, or is a fence that came too late for the seal.
+        if (state.successor() != null && slot.entries().get(0) instanceof Entry.Fence fence) {
+            // It only shows that the seal is in the log.
+            return fence(state.inNextSlot(slot.stamp()), fence).withSequencer(null);
+        } else if (state.successor() != null || (!slot.isFence() && !state.isSequencedBy(slot.term()))) {
+            // It is void: in format 1 or 2, it was in flight when a fence ended its term.
             return state.inNextSlot(slot.stamp());
         }
         if (slot.versionBefore() != state.version() && !(slot.isFence() && slot.unconfirmed() > 0)) {
             throw new CorruptException(
-                    Log.nameOf(slot.number()),
+                    nameAfter(state, slot),
                     "it follows version " + slot.versionBefore() + ", but the log before it ends at "
                             + state.version());
         }
@@ -90,9 +94,19 @@ public final class Transitions {
         long digest = Objects.requireNonNullElse(slot.digest(), Chain.NO_DIGEST);
         if (!slot.isStray() && state.digestAt(slot.lastConfirmed()).orElse(digest) != digest) {
             throw new CorruptException(
-                    Log.nameOf(slot.number()),
+                    nameAfter(state, slot),
                     "it continues another history than the log before it, as when two copies of a table are mixed");
         }
+    }
+
+    private static String nameAfter(TableState state, Slot slot) {
+        return slot.entries().stream()
+                .flatMap(entry -> entry instanceof Entry.Fence fence && fence.ordinal() > 0
+                        ? Stream.of(SlotName.ofFence(fence.ordinal()))
+                        : Stream.empty())
+                .findFirst()
+                .orElse(new SlotName(state.termOrdinal(), slot.number()))
+                .objectName();
     }
 
     public TableState apply(TableState state, Entry entry) {
@@ -160,7 +174,7 @@ public final class Transitions {
     private static TableState fence(TableState state, Entry.Fence fence) {
         boolean hasDigest = state.stamp() != null || state.digest() != Chain.NO_DIGEST;
         Chain chain = hasDigest && !state.isSequencedBy(fence.term())
-                ? state.chain().withTerm(fence.term(), state.slot(), state.version(), state.timeMillis())
+                ? state.chain().withTerm(fence, state.slot(), state.version(), state.timeMillis())
                 : state.chain();
         return state.withChain(chain).withSequencer(fence);
     }

@@ -32,6 +32,12 @@ public final class CheckedStore extends ForwardingStore {
     }
 
     @Override
+    public void put(String name, ByteBuffer content) {
+        check.require();
+        inner.put(name, content);
+    }
+
+    @Override
     public void createOnce(String name, ByteBuffer content) {
         check.require();
         inner.createOnce(name, content);

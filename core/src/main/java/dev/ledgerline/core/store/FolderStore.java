@@ -24,6 +24,11 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public void put(String name, ByteBuffer content) {
+        parent.put(prefix + name, content);
+    }
+
+    @Override
     public void createOnce(String name, ByteBuffer content) {
         parent.createOnce(prefix + name, content);
     }

@@ -20,6 +20,11 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public void put(String name, ByteBuffer content) {
+        inner.put(name, content);
+    }
+
+    @Override
     public void createOnce(String name, ByteBuffer content) {
         inner.createOnce(name, content);
     }

@@ -45,6 +45,14 @@ public final class ScheduledStore extends ForwardingStore {
     }
 
     @Override
+    public void put(String name, ByteBuffer content) {
+        hedged(name, Kind.WRITE, content.remaining(), () -> {
+            inner.put(name, content.duplicate());
+            return true;
+        });
+    }
+
+    @Override
     public void createOnce(String name, ByteBuffer content) {
         once(name, content.remaining(), () -> inner.createOnce(name, content));
     }

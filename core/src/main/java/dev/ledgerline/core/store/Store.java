@@ -44,6 +44,22 @@ public interface Store {
         }
     }
 
+    /**
+     * Stores an object whose name is never given other bytes: atomically, and durably on return. It may be repeated, and a
+     * copy may land later, so the buffer must never change. On S3 it has no condition, for which MinIO would lock the name.
+     */
+    default void put(String name, ByteBuffer content) {
+        if (!create(name, content)) {
+            byte[] stored = read(name);
+            if (stored == null) {
+                throw StoreException.vanished(location() + "/" + name);
+            } else if (!content.equals(ByteBuffer.wrap(stored))) {
+                throw new CorruptException(name, "it is not what its only writer sent");
+            }
+            makeDurable(name);
+        }
+    }
+
     /** Begins a large object, whose name nobody else uses. It appears whole or not at all. */
     Upload upload(String name);
 

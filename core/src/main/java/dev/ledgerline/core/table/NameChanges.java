@@ -13,8 +13,11 @@ import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Milestones.Milestone;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.replay.Listing;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.sequence.TableLog;
@@ -22,6 +25,8 @@ import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -216,11 +221,21 @@ final class NameChanges {
         highest = Math.max(
                 highest,
                 table.log().milestones().newest().map(Milestone::version).orElse(0L));
-        long last = table.log().lastStored(0);
+        Store store = table.storage().store();
+        Deque<String> last = new ArrayDeque<>();
+        Listing.of(store, SlotName.FOLDER)
+                .filter(object -> SlotName.parse(object).isPresent())
+                .forEachOrdered(object -> {
+                    last.addLast(object);
+                    if (last.size() > 2 * Log.MAX_IN_FLIGHT) {
+                        last.removeFirst();
+                    }
+                });
         // A fence may not know the version that it follows, and a damaged slot does not tell.
-        for (long number = last; number >= Math.max(0, last - 4L * Log.MAX_IN_FLIGHT); number--) {
+        for (String object : last) {
             try {
-                highest = Math.max(highest, table.log().require(number).version());
+                Slot slot = Envelope.SLOT.read(store, object, Slot.class);
+                highest = Math.max(highest, slot == null ? 0 : slot.version());
             } catch (LedgerlineException e) {
                 requireDamage(e);
             }
@@ -267,9 +282,11 @@ final class NameChanges {
 
     /** Ends the holder's log on the conditions of a {@link Request.Seal}, and returns the record that follows it. */
     private CatalogRecord publish(Holder holder, CatalogRecord next, @Nullable Long version, long highestVersion) {
+        boolean isSealed = false;
         if (holder.table != null && holder.state != null && holder.state.identity() != null) {
             try {
                 holder.table.router().send(new Request.Seal(next, holder.liveId(), version, highestVersion));
+                isSealed = true;
             } catch (LedgerlineException e) {
                 CatalogRecord winner = successorAfter(e, next);
                 if (winner != null) {
@@ -282,6 +299,10 @@ final class NameChanges {
             }
         }
         try {
+            if (holder.table != null && !isSealed) {
+                holder.table.log().binding().condemn();
+                holder.table.log().log().markers().deleteAll();
+            }
             return holder.table == null
                     ? catalog.publish(holder.record, next)
                     : holder.table.log().binding().end(next);

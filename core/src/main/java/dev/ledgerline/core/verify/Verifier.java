@@ -45,6 +45,7 @@ public final class Verifier {
         this.table = table;
         this.storage = table.storage();
         this.log = new Log(storage, table.binding());
+        table.head().peek().chain().inform(log.terms());
         this.roots = new Roots(storage, log);
         this.found = new ObjectCheck(storage, log, roots);
         this.overlay = new SpillOverlay(storage.store(), spill);

@@ -12,7 +12,6 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.MemoryStore;
@@ -129,7 +128,7 @@ public class MigrationTest {
     void onlyTheRemovedFolderOfALiveTableIsDamage() {
         start().migrate();
         // As a removal leaves it that is under way, or that a late slot has followed.
-        store.objects().delete(List.of("dropped/_ledgerline/" + Log.nameOf(1)));
+        store.objects().delete(List.of("dropped/_ledgerline/" + TableFixture.firstTermSlot(1)));
         removeFolder("plain");
 
         assertRefused(ErrorCode.NOT_FOUND, () -> describe("dropped"));
@@ -140,7 +139,7 @@ public class MigrationTest {
 
     @Test
     void aTableThatIsDamagedOrOutOfReachBlocksNoOtherAndComesBack() {
-        String slot = "plain/_ledgerline/" + Log.nameOf(1);
+        String slot = "plain/_ledgerline/" + TableFixture.firstTermSlot(1);
         store.objects().flipBit(slot, 20);
         FaultyStore process = store.newProcess();
         process.failAlways(step -> step.name().startsWith("reused/"));
@@ -202,7 +201,7 @@ public class MigrationTest {
     @ValueSource(ints = {3, 4, 6, 8})
     void aSlotThatLandedLateFromAnEarlierLogOfTheFolderIsNoPartOfTheTable(int number) {
         MemoryStore objects = store.objects();
-        String slot = "/_ledgerline/" + Log.nameOf(number);
+        String slot = "/_ledgerline/" + TableFixture.firstTermSlot(number);
         objects.create("plain" + slot, ByteBuffer.wrap(objects.read("reused" + slot)));
         Ledger ledger = start();
         assertServesOldTables(ledger);
@@ -243,7 +242,9 @@ public class MigrationTest {
         add(ledger, "plain", "b");
         ledger.create("fresh", DEFINITION);
 
-        for (String name : List.of("plain/_ledgerline/" + Log.nameOf(3), "fresh/_ledgerline/" + Log.nameOf(0))) {
+        for (String name : List.of(
+                "plain/_ledgerline/" + TableFixture.firstTermSlot(3),
+                "fresh/_ledgerline/" + TableFixture.firstTermSlot(0))) {
             assertThat(Envelope.kindOf(store.read(name))).isEqualTo(Envelope.SLOT);
             assertThat(Envelope.formatOf(store.read(name))).isGreaterThan(2);
         }

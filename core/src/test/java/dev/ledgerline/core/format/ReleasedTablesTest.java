@@ -11,7 +11,6 @@ import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Claim;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.state.TableState;
@@ -102,11 +101,12 @@ class ReleasedTablesTest {
             sample.table().checkpoint(false);
             written = States.newestOf(sample.table());
 
-            assertThat(Envelope.formatOf(store.read(LOG + Log.nameOf(last)))).isEqualTo(2);
-            assertThat(Envelope.formatOf(store.read(LOG + Log.nameOf(last + 1))))
+            assertThat(Envelope.formatOf(store.read(LOG + TableFixture.firstTermSlot(last))))
+                    .isEqualTo(2);
+            assertThat(Envelope.formatOf(store.read(LOG + TableFixture.firstTermSlot(last + 1))))
                     .isEqualTo(3);
             assertThat(Envelope.SLOT
-                            .read(store, LOG + Log.nameOf(last + 1), Slot.class)
+                            .read(store, LOG + TableFixture.firstTermSlot(last + 1), Slot.class)
                             .isFence())
                     .isTrue();
             assertThat(written.digest()).isNotZero();

@@ -11,7 +11,6 @@ import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.table.Merges;
@@ -154,7 +153,7 @@ class StoredTablesTest {
                     .isNotEmpty()
                     .allSatisfy(name -> assertThat(Envelope.originIn(store.read(name)))
                             .isEqualTo(Envelope.SLOT
-                                    .read(store, "t/_ledgerline/" + Log.nameOf(0), Slot.class)
+                                    .read(store, "t/_ledgerline/" + TableFixture.firstTermSlot(0), Slot.class)
                                     .term()));
         }
     }

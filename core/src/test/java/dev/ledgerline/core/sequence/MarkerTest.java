@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** Which reads of a marker count as a proof. */
 class MarkerTest {
-    private static final Entry.Fence TERM = new Entry.Fence(1, "sequencer", true, true);
+    private static final Entry.Fence TERM = new Entry.Fence(1, "sequencer", true, 0);
 
     private final ManualClock clock = new ManualClock(1);
     private final FaultyStore store = new FaultyStore();
@@ -28,8 +28,8 @@ class MarkerTest {
     private final Log log = new Log(
             Storage.in(Placement.inPlace("t").logFolder(store), resources.resources()),
             Binding.unpublished("t", Placement.inPlace("t")));
-    private boolean isSameLog = true;
-    private final Marker marker = new Marker(log, clock, List.of(() -> isSameLog));
+
+    private final Marker marker = new Marker(log, clock);
 
     @AfterEach
     void close() {
@@ -50,17 +50,8 @@ class MarkerTest {
     }
 
     @Test
-    void aMarkerIsNoneIfAnotherCheckFails() {
-        log.markers().create(TERM.term());
-        isSameLog = false;
-
-        assertThat(marker.beginProof(TERM).await()).isFalse();
-        assertThat(marker.isInForce(TERM)).isTrue();
-    }
-
-    @Test
     void theMarkerOfAnotherTermIsNone() {
-        Entry.Fence next = new Entry.Fence(2, "successor", true, true);
+        Entry.Fence next = new Entry.Fence(2, "successor", true, 1);
         log.markers().create(next.term());
         store.at(0, Kind.READ.of("terms/"), () -> {
             clock.advance(Duration.ofSeconds(1));

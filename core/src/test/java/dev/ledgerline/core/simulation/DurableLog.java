@@ -6,8 +6,9 @@ import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotName;
+import dev.ledgerline.core.table.TableFixture;
 import java.util.HexFormat;
 import java.util.function.ObjLongConsumer;
 
@@ -21,7 +22,9 @@ final class DurableLog {
     private boolean isLost;
     private String markerName;
     private boolean isFree;
-    private boolean followsFence;
+    private long ordinal;
+    private boolean isOfFormat3;
+    private String termsMarker;
     private long term;
     private long nextSlot;
     private String nextSlotName;
@@ -35,14 +38,17 @@ final class DurableLog {
     boolean advance(ObjLongConsumer<Entry> reader) {
         if (isLost && advanceCatalog()) {
             return true;
-        } else if (nextSlotName == null || !world.store.isDurable(nextSlotName)) {
+        }
+        Slot slot = nextSlotName == null ? null : nextInLog();
+        if (slot == null) {
             return advanceCatalog();
         }
-        Slot slot = Envelope.SLOT.read(world.store.objects(), nextSlotName, Slot.class);
+        isOfFormat3 = slot.stamp() != null;
         if (slot.entries().get(0) instanceof Entry.Fence fence) {
-            countRace(slot);
+            ordinal = fence.ordinal();
+            termsMarker = folder + "terms/" + HexFormat.of().toHexDigits(fence.term());
             term = fence.term();
-            markerName = fence.marked() ? folder + "terms/" + HexFormat.of().toHexDigits(term) : null;
+            markerName = fence.marked() ? termsMarker : null;
         }
         if (slot.term() != term) {
             world.truth.count("void slot");
@@ -52,8 +58,8 @@ final class DurableLog {
             }
             slot.entries().forEach(entry -> reader.accept(entry, nextSlot));
         }
-        followsFence = slot.isFence();
-        nextSlotName = folder + Log.nameOf(++nextSlot);
+
+        nextSlotName = folder + new SlotName(ordinal, ++nextSlot).objectName();
         if (slot.entries().get(0) instanceof Entry.Sealed sealed) {
             assertThat(slot.term())
                     .as("the term of a seal, which is never void")
@@ -104,15 +110,39 @@ final class DurableLog {
         if (record.placement() != null) {
             folder = record.placement().logPath() + "/";
             nextSlot = 0;
-            nextSlotName = folder + Log.nameOf(0);
+            ordinal = 0;
+            isOfFormat3 = false;
+            nextSlotName = folder + TableFixture.firstTermSlot(0);
         }
         return true;
     }
 
-    private void countRace(Slot fence) {
-        if (fence.term() != term && fence.unconfirmed() > 0) {
-            world.truth.count(followsFence ? "fence among a rival's" : "fence behind a won slot");
+    /** A slot is in the log if it is durable while its term has a marker, or if the next fence lies behind it. */
+    private Slot nextInLog() {
+        Slot slot = durable(nextSlotName);
+        if (!isOfFormat3) {
+            return slot;
         }
+        Slot fence = durable(folder + SlotName.ofFence(ordinal + 1).objectName());
+        if (fence == null) {
+            return world.store.objects().size(termsMarker) >= 0 ? slot : null;
+        }
+        assertThat(fence.number()).as("the slot of a fence").isGreaterThanOrEqualTo(nextSlot);
+        if (fence.number() > nextSlot) {
+            world.truth.count("slot kept without a marker");
+            return slot;
+        }
+        if (slot != null || durable(folder + new SlotName(ordinal, nextSlot + 1).objectName()) != null) {
+            world.truth.count("slot left out");
+        }
+        if (fence.entries().size() > 1) {
+            world.truth.count("vacant term");
+        }
+        return fence;
+    }
+
+    private Slot durable(String slot) {
+        return world.store.isDurable(slot) ? Envelope.SLOT.read(world.store.objects(), slot, Slot.class) : null;
     }
 
     /** Whether the store still holds the marker of the last slot's term. */

@@ -45,7 +45,7 @@ class SimulationTest {
                             "removed folder",
                             "drop without a seal",
                             "migrated table");
-            assertThat(List.of("overlapping slot", "void slot", "fence among a rival's", "fence behind a won slot"))
+            assertThat(List.of("overlapping slot", "slot left out", "slot kept without a marker", "vacant term"))
                     .allSatisfy(event -> assertThat(counts.get(event)).as(event).isGreaterThan(10));
             assertThat(Generations.Kind.values())
                     .allSatisfy(kind -> assertThat(counts).containsKey("late " + kind + " after a drop"));

@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a commit and a read ask of the store, on a quiet table. In a directory every request is made in turn. */
 class StoreRequestsTest {
-    /** Too short for a read's checks to be hedged. */
-    private static final Duration ROUND_TRIP = Duration.ofMillis(5);
+    /** Long enough for the marker to be read twice, since any one read may be slow. */
+    private static final Duration ROUND_TRIP = Duration.ofMillis(24);
 
     /** The fake store makes a ranged read of a size and a read, so that counts as the first alone. */
     private static final Set<Kind> REQUESTS = Set.of(Kind.CREATE, Kind.READ, Kind.LIST, Kind.DELETE);
@@ -28,7 +28,7 @@ class StoreRequestsTest {
     private record Cost(long requests, long listings, long roundTrips) {}
 
     @ParameterizedTest(name = "remote: {0}, after a pause of {1} s")
-    @CsvSource({"true,0,6,2", "true,5,6,2", "false,0,7,7", "false,5,7,7"})
+    @CsvSource({"true,0,7,2", "true,5,7,2", "false,0,7,7", "false,5,7,7"})
     void aCommit(boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt("sequencer", remote, pauseSeconds, this::commit))
                 .isEqualTo(new Cost(requests, 0, roundTrips));
@@ -36,12 +36,12 @@ class StoreRequestsTest {
 
     @ParameterizedTest(name = "at the {0}, remote: {1}, after a pause of {2} s")
     @CsvSource({
-        "sequencer,true,0,3,1",
-        "follower,true,0,3,1",
-        "follower,true,5,3,1",
-        "sequencer,false,0,4,4",
-        "follower,false,0,4,4",
-        "follower,false,5,4,4"
+        "sequencer,true,0,2,1",
+        "follower,true,0,2,1",
+        "follower,true,5,2,1",
+        "sequencer,false,0,2,2",
+        "follower,false,0,5,5",
+        "follower,false,5,5,5"
     })
     void aRead(String address, boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt(address, remote, pauseSeconds, StoreRequestsTest::read))

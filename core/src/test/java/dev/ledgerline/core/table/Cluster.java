@@ -8,6 +8,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.runtime.Cores;
@@ -105,6 +106,14 @@ final class Cluster implements AutoCloseable {
     /** Where the table's log lies, with a closing slash. */
     String logFolder() {
         return TableFixture.logFolder(store.objects());
+    }
+
+    /** The name that a slot has in the log's folder, or will have if the term goes on. */
+    String slotName(long number) {
+        Resources resources = nodes.isEmpty()
+                ? start().resources.resources()
+                : nodes.get(0).resources.resources();
+        return TableFixture.slotName(store.objects(), resources, number);
     }
 
     List<String> objects(String folder) {

@@ -9,7 +9,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableInfo;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.Map;
@@ -195,7 +194,7 @@ class CrashAtEveryStepTest {
             case CHECKPOINT, FULL_CHECKPOINT ->
                 assertThat(table.lastCheckpoint()).isEqualTo(table.version());
             case COMPACTION -> assertThat(table.runs()).isLessThan(5);
-            case CLEANUP -> assertThat(cluster.objects(Log.nameOf(10))).isEmpty();
+            case CLEANUP -> assertThat(cluster.objects(cluster.slotName(10))).isEmpty();
             case VACUUM -> assertThat(DEAD_FILES).noneMatch(cluster::hasDataFile);
             default -> assertThat(node.files(At.newest())).containsKey("new");
         }

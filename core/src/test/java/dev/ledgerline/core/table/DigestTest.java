@@ -4,7 +4,6 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.MemoryStore;
@@ -35,7 +34,7 @@ class DigestTest {
             long end = commitInNewTerm(copy, "later", isRemote).slot();
 
             for (long slot = parted + 1; slot <= end; slot++) {
-                String name = cluster.logFolder() + Log.nameOf(slot);
+                String name = cluster.logFolder() + copy.slotName(slot);
                 cluster.store
                         .objects()
                         .create(name, ByteBuffer.wrap(copy.store.objects().read(name)));
@@ -53,6 +52,7 @@ class DigestTest {
             TableFixture.takeOver(node.table());
             node.commit(Edit.add("file " + term, 1));
             node.table().checkpoint(false);
+            node.ledger.resign();
             written = node.table().log().current();
         }
 
@@ -62,7 +62,7 @@ class DigestTest {
             TableState replayed = cluster.start().table().log().current();
             assertThat(replayed.chain()).isEqualTo(written.chain());
         }
-        byte[] last = objects.read(cluster.logFolder() + Log.nameOf(written.slot()));
+        byte[] last = objects.read(cluster.logFolder() + cluster.slotName(written.slot()));
         assertThat(Slot.stampIn(Arrays.copyOf(last, Slot.STAMP_BYTES)))
                 .isNotNull()
                 .isEqualTo(written.stamp());

@@ -41,7 +41,7 @@ class FeedRacesTest {
     }
 
     @Test
-    void aReadCostsItsThreeChecksAndTheSequencerNothing() {
+    void aReadCostsOneRequestAndTheSequencerNothing() {
         sequencer.append(4);
         List<StoreStep> ofFollower = follower.store.recordSteps();
         List<StoreStep> ofSequencer = sequencer.store.recordSteps();
@@ -149,20 +149,19 @@ class FeedRacesTest {
     }
 
     @Test
-    void markersThatAreLostAgainAndAgainAreRenewedLessAndLessOften() {
-        for (int second = 0; second < 40; second++) {
-            sequencer.append(1);
-            cluster.start().version();
-            sequencer.ledger.tidy();
-            cluster.clock.advance(Duration.ofSeconds(1));
-        }
-        assertThat(sequencer.ledger.status().get(0).takeovers()).isBetween(3L, 7L);
+    void aProbeThatAMilestoneConfirmsLeavesTheMarker() {
+        sequencer.append(1);
+        sequencer.ledger.tidy();
+
+        cluster.start().assertCurrent();
+
+        assertThat(cluster.objects("terms/")).hasSize(1);
     }
 
     @Test
     void aProbeThatALaterSlotConfirmsLeavesTheMarker() {
         Cluster.Node prober = cluster.start();
-        prober.pauseAt(Kind.SYNC.of("log/"), () -> sequencer.append(1));
+        prober.pauseAt(Kind.READ.of("terms/"), () -> sequencer.append(1));
         assertThat(prober.table().log().current().version()).isEqualTo(1);
         assertThat(cluster.objects("terms/")).hasSize(1);
     }
@@ -252,7 +251,9 @@ class FeedRacesTest {
             sequencer.append(1);
             follower.feedLink = delivery -> {
                 byte[] answer = delivery.arrive();
-                answer[answer.length - 20] ^= 1;
+                if (answer.length > Long.BYTES) {
+                    answer[answer.length - 20] ^= 1;
+                }
                 return Arrays.copyOf(answer, answer.length - cut);
             };
             follower.assertCurrent();
@@ -294,12 +295,8 @@ class FeedRacesTest {
 
     private static void assertOnlyChecks(List<StoreStep> steps) {
         assertThat(steps).noneMatch(Kind.LIST.of(""));
-        assertThat(steps)
-                .filteredOn(Kind.READ.of(""))
-                .satisfiesExactly(
-                        step -> assertThat(step.name()).contains("terms/"),
-                        step -> assertThat(step.name()).contains("log/"),
-                        step -> assertThat(step.name()).startsWith("_catalog/"));
+        assertThat(steps).filteredOn(Kind.READ.of("")).satisfiesExactly(step -> assertThat(step.name())
+                .contains("terms/"));
     }
 
     private static void denyDeletes(StoreStep step) {

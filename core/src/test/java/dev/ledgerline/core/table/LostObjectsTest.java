@@ -8,7 +8,6 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -146,19 +145,19 @@ class LostObjectsTest {
             Node a = remote ? cluster.startRemote("a") : cluster.start("a");
             a.append(3);
             String last = cluster.logFolder()
-                    + Log.nameOf(a.table().log().head().peek().slot());
+                    + cluster.slotName(a.table().log().head().peek().slot());
             byte[] bytes = cluster.store.objects().read(last);
             cluster.store.objects().delete(List.of(last));
             cluster.clock.advance(Duration.ofSeconds(1));
 
-            assertThatThrownBy(() -> a.send(Edit.add("x", 1), CommitOptions.NONE))
-                    .isInstanceOf(LedgerlineException.class);
+            CommitOptions keyed = CommitOptions.NONE.withIdempotencyKey("x");
+            assertThatThrownBy(() -> a.send(Edit.add("x", 1), keyed)).isInstanceOf(LedgerlineException.class);
             assertRefused(ErrorCode.CORRUPT, () -> a.send(Edit.add("x", 1), CommitOptions.NONE))
                     .hasMessageContaining(last.substring(cluster.logFolder().length()));
             assertRefused(ErrorCode.CORRUPT, a::version);
 
             cluster.store.objects().create(last, ByteBuffer.wrap(bytes));
-            a.append(1);
+            assertThat(a.send(Edit.add("x", 1), keyed)).isEqualTo(cluster.model.apply(Edit.add("x", 1)));
             cluster.assertDurable();
         }
     }
@@ -210,22 +209,24 @@ class LostObjectsTest {
             Node behind = followerBehind(cluster, false);
             TableState at = behind.table().log().head().peek();
             loseNext(cluster, behind, 1);
-            Entry fence = new Entry.Fence(7, "b", false, false);
+            Entry fence = new Entry.Fence(7, "b", false, at.termOrdinal() + 1);
             behind.table()
                     .log()
                     .log()
-                    .fill(new Slot(
-                            7,
-                            at.digest(),
-                            at.slot() + 1,
-                            at.version(),
-                            at.version(),
-                            at.timeMillis(),
-                            0,
-                            List.of(fence)));
+                    .contend(
+                            at.termOrdinal() + 1,
+                            new Slot(
+                                    7,
+                                    at.digest(),
+                                    at.slot() + 1,
+                                    at.version(),
+                                    at.version(),
+                                    at.timeMillis(),
+                                    0,
+                                    List.of(fence)));
 
             assertRefused(ErrorCode.CORRUPT, () -> cluster.start().version())
-                    .hasMessageContaining(Log.nameOf(at.slot() + 1));
+                    .hasMessageContaining(cluster.slotName(at.slot() + 1));
         }
     }
 
@@ -351,7 +352,7 @@ class LostObjectsTest {
     private static Map<String, byte[]> loseNext(Cluster cluster, Node node, int count) {
         long last = node.table().log().head().peek().slot();
         Map<String, byte[]> lost = LongStream.rangeClosed(last + 1, last + count)
-                .mapToObj(slot -> cluster.logFolder() + Log.nameOf(slot))
+                .mapToObj(slot -> cluster.logFolder() + cluster.slotName(slot))
                 .filter(name -> cluster.store.objects().size(name) >= 0)
                 .collect(Collectors.toMap(name -> name, cluster.store.objects()::read));
         cluster.store.objects().delete(List.copyOf(lost.keySet()));

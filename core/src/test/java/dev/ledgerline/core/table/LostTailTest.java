@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -82,6 +85,24 @@ class LostTailTest {
 
         assertThat(cluster.objects("terms/")).isEmpty();
         assertRefuses(b);
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void aTermThatBeginsWhileTheDamagedTableIsDroppedEndsWithIt(boolean remote) {
+        Cluster.Node a = start("a", remote);
+        a.append(3);
+        loseLastSlot();
+        a.ledger.follow();
+        Cluster.Node dropper = start("b", remote);
+        dropper.pauseAt(StoreStep.Kind.CREATE.of(Catalog.nameOf(TableFixture.NAME, 1)), () -> {
+            cluster.store.objects().create(lostName, ByteBuffer.wrap(lostBytes));
+            a.append(1);
+        });
+
+        dropper.table().drop();
+
+        Refusals.assertRefused(ErrorCode.NOT_FOUND, a::version);
     }
 
     @Test

@@ -14,7 +14,6 @@ import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -359,7 +358,7 @@ class NameRacesTest {
         writer.commit(Edit.add("a", 1));
         long damaged = writer.table().log().head().peek().slot();
         writer.commit(Edit.add("b", 1));
-        cluster.store.objects().flipBit(cluster.logFolder() + Log.nameOf(damaged), 20);
+        cluster.store.objects().flipBit(cluster.logFolder() + cluster.slotName(damaged), 20);
         Node node = cluster.start();
 
         assertThat(node.ledger.highestVersion(NAME)).isEqualTo(5);

@@ -7,7 +7,6 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.sequence.TableLog;
@@ -70,12 +69,21 @@ class OlderVersionsTest {
             TableState head = table.current();
             Slot freed = table.log().require(head.createdSlot() + freedVersion);
 
-            table.storage().store().delete(List.of(Log.nameOf(freed.number())));
+            table.storage().store().delete(List.of(cluster.slotName(freed.number())));
             long version = freed.versionBefore();
-            List<Entry> fence = List.of(new Entry.Fence(7, "paused", false, false));
+            List<Entry> fence = List.of(new Entry.Fence(7, "paused", false, 0));
             assertThat(table.log()
-                            .fill(new Slot(
-                                    7, freed.digest(), freed.number(), version, version, freed.timeMillis(), 0, fence)))
+                            .contend(
+                                    0,
+                                    new Slot(
+                                            7,
+                                            freed.digest(),
+                                            freed.number(),
+                                            version,
+                                            version,
+                                            freed.timeMillis(),
+                                            0,
+                                            fence)))
                     .isTrue();
 
             assertRefused(ErrorCode.CORRUPT, () -> table.at(head, 1));

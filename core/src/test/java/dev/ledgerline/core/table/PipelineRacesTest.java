@@ -15,7 +15,6 @@ import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
@@ -48,9 +47,9 @@ class PipelineRacesTest {
     @Test
     void aSlotThatOvertakesAnotherIsNotAcknowledgedOrServedBeforeIt() {
         long first = nextSlot();
-        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(first)), () -> {
+        sequencer.pauseAt(Kind.CREATE.of(cluster.slotName(first)), () -> {
             assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.send(Edit.add("second", 2), key("second")));
-            assertThat(cluster.objects(Log.nameOf(first + 1))).hasSize(1);
+            assertThat(cluster.objects(cluster.slotName(first + 1))).hasSize(1);
             assertThat(cluster.start().version()).isEqualTo(3);
         });
         sequencer.commit(Edit.add("first", 1));
@@ -63,7 +62,7 @@ class PipelineRacesTest {
     @Test
     void aProbeMakesEverySlotInFlightDurableBeforeItServesTheLast() {
         long first = nextSlot();
-        sequencer.pauseAt(Kind.SYNC.of(Log.nameOf(first)), () -> {
+        sequencer.pauseAt(Kind.SYNC.of(cluster.slotName(first)), () -> {
             sendInVain(Edit.add("second", 2));
             assertThat(cluster.start().version()).isEqualTo(5);
             assertThat(cluster.objects("log/")).allMatch(cluster.store::isDurable);
@@ -75,7 +74,7 @@ class PipelineRacesTest {
     void aMissingSlotThatALaterOneConfirmsIsDamageAndNoGap() {
         long first = nextSlot();
         sequencer.append(2);
-        cluster.store.objects().delete(cluster.objects(Log.nameOf(first)));
+        cluster.store.objects().delete(cluster.objects(cluster.slotName(first)));
 
         assertRefused(ErrorCode.CORRUPT, cluster.start()::version);
     }
@@ -156,23 +155,6 @@ class PipelineRacesTest {
     }
 
     @Test
-    void aSlotThatIsStillOnItsWayCannotLandBehindTheSuccessorsWrites() {
-        Cluster.Node successor = cluster.start();
-        long first = nextSlot();
-        sequencer.store.onEveryStep(step -> {
-            if (Kind.CREATE.of(Log.nameOf(first + 1)).test(step)) {
-                throw new FaultyStore.LateWrite();
-            }
-        });
-        loseSlotBefore(() -> sendInVain(Edit.add("void", 1)), () -> {
-            successor.pauseAt(Kind.CREATE.of(Log.nameOf(first + 1)), cluster.store::landLateWrites);
-            successor.append(2);
-        });
-        assertThat(successor.ledger.status().get(0).takeovers()).isOne();
-        cluster.assertDurable();
-    }
-
-    @Test
     void cleanupReleasesNothingThatAVoidSlotReleased() {
         Change change = sequencer.stored(Edit.add("kept", 1));
         RunId run = change.adds().get(0).id();
@@ -213,20 +195,20 @@ class PipelineRacesTest {
     void cleanupGoesOnPastADamagedSlotThatALaterOneOverlapped() {
         RunId run = sequencer.stored(Edit.add("unused", 1)).adds().get(0).id();
         long first = nextSlot();
-        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(first)), () -> releaseInVain(run));
+        sequencer.pauseAt(Kind.CREATE.of(cluster.slotName(first)), () -> releaseInVain(run));
         sequencer.append(6);
-        String damaged = cluster.objects(Log.nameOf(first)).get(0);
+        String damaged = cluster.objects(cluster.slotName(first)).get(0);
         cluster.store.objects().delete(List.of(damaged));
         cluster.store.objects().create(damaged, ByteBuffer.allocate(20));
 
         cluster.start().outliveRetention();
-        assertThat(cluster.objects(Log.nameOf(first + 1))).isEmpty();
+        assertThat(cluster.objects(cluster.slotName(first + 1))).isEmpty();
     }
 
     @Test
     void aRefusalThatRestsOnASlotInFlightIsNotPassedOn() {
         Cluster.Node successor = cluster.start();
-        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(nextSlot())), () -> {
+        sequencer.pauseAt(Kind.CREATE.of(cluster.slotName(nextSlot())), () -> {
             // The draft has no such file, but the log will never say so.
             assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.send(Edit.remove("file-1"), key("second")));
             successor.append(1);
@@ -255,37 +237,9 @@ class PipelineRacesTest {
         cluster.assertDurable();
     }
 
-    @Test
-    void aSequencerWithoutItsMarkerKeepsOneSlotInFlight() {
-        cluster.start().version();
-        sequencer.ledger.follow();
-        long first = nextSlot();
-        sequencer.pauseAt(
-                Kind.CREATE.of(Log.nameOf(first)),
-                () -> assertRefused(ErrorCode.BUSY, () -> sequencer.send(Edit.add("waits", 1), key("waits"))));
-        sequencer.append(1);
-        assertThat(cluster.objects(Log.nameOf(first + 1))).isEmpty();
-    }
-
-    @Test
-    void aSuccessorCatchesUpWithASequencerThatWinsItsFirstSlots() {
-        Cluster.Node successor = cluster.start();
-        long first = nextSlot();
-        successor.pauseAt(Kind.CREATE.of(Log.nameOf(first)), () -> {
-            for (int i = 0; i < Log.MAX_IN_FLIGHT + 3; i++) {
-                sequencer.commit(Edit.add("won-" + i, 1));
-            }
-        });
-        successor.table().router().takeOver(successor.table().log().current());
-
-        assertThat(successor.ledger.status().get(0).takeovers()).isOne();
-        successor.append(1);
-        cluster.assertDurable();
-    }
-
     /** The sequencer's next slot is held up while {@code behindIt} and {@code takeover} happen, and so meets a fence. */
     private void loseSlotBefore(Runnable behindIt, Runnable takeover) {
-        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(nextSlot())), () -> {
+        sequencer.pauseAt(Kind.CREATE.of(cluster.slotName(nextSlot())), () -> {
             behindIt.run();
             takeover.run();
             sequencer.ledger.resign();

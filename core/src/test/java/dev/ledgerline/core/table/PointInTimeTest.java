@@ -129,7 +129,8 @@ class PointInTimeTest {
         fixture.store.delete(lost);
         fixture.restart();
 
-        assertThat(fixture.table().verify().problems()).anyMatch(problem -> problem.contains(Log.nameOf(1)));
+        assertThat(fixture.table().verify().problems())
+                .anyMatch(problem -> problem.contains(TableFixture.firstTermSlot(1)));
         assertRefused(ErrorCode.CORRUPT, () -> fixture.table().commitAt(1));
         assertRefused(ErrorCode.CORRUPT, () -> fixture.filesAt(1));
         fixture.table().checkpoint(false);
@@ -223,7 +224,7 @@ class PointInTimeTest {
     @Test
     void aLostSlotThatHasExpiredStopsNeitherReadsNorCleanup() {
         live(5);
-        fixture.store.delete(fixture.objects(Log.nameOf(1)));
+        fixture.store.delete(fixture.objects(TableFixture.firstTermSlot(1)));
         fixture.restart();
         assertRefused(ErrorCode.CORRUPT, () -> fixture.table().commitAt(1));
 

@@ -14,7 +14,6 @@ import dev.ledgerline.api.PositionException.Reason;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.compaction.Compactor;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.table.Cluster.Node;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
@@ -161,7 +160,7 @@ class PositionsTest {
         add(witness, CommitOptions.NONE);
         Position lost = witness.position();
         try (Cluster later = cluster.fork()) {
-            later.store.objects().delete(List.of(later.logFolder() + Log.nameOf(lost.slot())));
+            later.store.objects().delete(List.of(later.logFolder() + cluster.slotName(lost.slot())));
             Node leader = later.start("sequencer");
             Node node = forwarded ? later.start("follower") : leader;
             if (forwarded || commitsInItsPlace > 0) {

@@ -15,7 +15,6 @@ import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Proposal;
@@ -143,7 +142,7 @@ class ReadBackTest {
             try (Ledger ledger = Ledger.embedded(store, resources.resources())) {
                 before = ledger.create("t", WIDE).log().current();
             }
-            Path slot = folder.resolve(TableFixture.logFolder(store) + Log.nameOf(before.slot() + 1));
+            Path slot = folder.resolve(TableFixture.logFolder(store) + TableFixture.firstTermSlot(before.slot() + 1));
             Files.write(slot, oversizedSlot(before, commits));
             assertThat(Files.size(slot)).isGreaterThan(Store.LARGEST_WHOLE_READ_BYTES);
 

@@ -17,6 +17,8 @@ class RemoteProbeTest {
             Cluster.Node follower = cluster.start();
             follower.store.moveFarAway();
             writer.append(1);
+            writer.table().log().takeover().recordMilestone();
+            writer.append(1);
             follower.assertCurrent();
             long known = follower.table().log().head().peek().slot();
             writer.append(2);
@@ -37,7 +39,7 @@ class RemoteProbeTest {
             writer.append(2);
             long known = follower.table().log().head().current().slot();
             writer.append(1);
-            follower.store.at(0, StoreStep.Kind.ANSWER.of(Log.nameOf(known + 1)), () -> writer.append(3));
+            follower.store.at(0, StoreStep.Kind.ANSWER.of(cluster.slotName(known + 1)), () -> writer.append(3));
 
             assertThat(follower.table().log().head().current().slot()).isEqualTo(known + 1);
             assertThat(follower.table().log().head().current().slot()).isEqualTo(known + 4);
@@ -57,11 +59,11 @@ class RemoteProbeTest {
             writer.append(4);
             follower.pauseAt(
                     StoreStep.Kind.ANSWER.of("log/"),
-                    () -> cluster.store.delete(cluster.objects(Log.nameOf(known + 2))));
+                    () -> cluster.store.delete(cluster.objects(cluster.slotName(known + 2))));
             List<Long> read = new ArrayList<>();
 
             Refusals.assertRefused(ErrorCode.CORRUPT, () -> log.readToEnd(known + 1, slot -> read.add(slot.number())))
-                    .hasMessageContaining(Log.nameOf(known + 2));
+                    .hasMessageContaining(cluster.slotName(known + 2));
 
             assertThat(read).containsExactly(known + 1);
         }

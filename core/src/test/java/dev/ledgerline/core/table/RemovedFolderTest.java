@@ -9,7 +9,6 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
@@ -75,7 +74,7 @@ class RemovedFolderTest {
         Node fresh = cluster.start();
 
         for (Node node : List.of(running, fresh)) {
-            node.store.failAlways(Kind.READ.of(Log.nameOf(0)));
+            node.store.failAlways(Kind.READ.of(cluster.slotName(0)));
             node.append(2);
             node.assertCurrent();
         }
@@ -87,7 +86,7 @@ class RemovedFolderTest {
     void norOnARemoteStore() {
         cluster.start().append(7);
         Node node = cluster.startRemote("a");
-        node.store.failAlways(Kind.READ.of(Log.nameOf(0)));
+        node.store.failAlways(Kind.READ.of(cluster.slotName(0)));
 
         assertThatCode(node::assertCurrent).doesNotThrowAnyException();
     }

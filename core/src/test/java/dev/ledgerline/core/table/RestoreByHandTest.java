@@ -45,11 +45,12 @@ class RestoreByHandTest {
 
     @ParameterizedTest(name = "remote: {0}")
     @ValueSource(booleans = {false, true})
-    void noCoordinatorServesAnUndoneVersion(boolean remote) {
+    void noCoordinatorServesAnUndoneVersionOnceTheSequencerHasFollowed(boolean remote) {
         Node serving = sequencerOfUndoneCommits(remote, 3);
         Node follower = start("b");
         assertThat(follower.version()).isEqualTo(8);
         putBack(backup);
+        serving.ledger.follow();
 
         assertStopped(follower::version);
         assertStopped(serving::version);
@@ -86,6 +87,7 @@ class RestoreByHandTest {
         Node serving = sequencerOfUndoneCommits(remote, 3);
         MemoryStore whole = cluster.store.durableObjects();
         putBack(backup);
+        serving.ledger.follow();
         assertStopped(serving::version);
 
         whole.names().forEach(name -> cluster.store.objects().create(name, ByteBuffer.wrap(whole.read(name))));

@@ -25,7 +25,7 @@ class SharedProbeTest {
                     new FutureTask<>(() -> read.describe(At.newest()).version());
 
             // The probe has found its slot absent, and has not yet heard.
-            store.at(0, Kind.ANSWER.of("log/"), () -> {
+            store.at(0, Kind.ANSWER.of("/log/0"), () -> {
                 TableFixture.commit(written, Edit.add("a", 1), true, CommitOptions.NONE);
                 Thread thread = new Thread(later);
                 thread.start();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.core.condition.Condition;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.HashMap;
@@ -46,7 +45,7 @@ class StartUpCheckTest {
         try (TableFixture fixture = new TableFixture(1, TableFixture.DEFINITION)) {
             fixture.ledger().create("u", TableFixture.DEFINITION);
             fixture.commitRandom(3);
-            fixture.store.delete(fixture.objects(Log.nameOf(2)));
+            fixture.store.delete(fixture.objects(TableFixture.firstTermSlot(2)));
             fixture.restart();
 
             assertThat(fixture.ledger().tables()).containsExactly(TableFixture.NAME, "u");

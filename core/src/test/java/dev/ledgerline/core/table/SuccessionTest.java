@@ -10,7 +10,6 @@ import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.store.StoreStep;
@@ -221,7 +220,7 @@ class SuccessionTest {
             sequencer.append(1);
             away.version();
             Head head = away.table().log().head();
-            String missed = Log.nameOf(head.peek().slot() + 1);
+            String missed = cluster.slotName(head.peek().slot() + 1);
             cluster.clock.advance(Duration.ofSeconds(3));
             sequencer.append(2);
             Thread second = new Thread(head::look);

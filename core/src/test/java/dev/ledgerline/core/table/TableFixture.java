@@ -7,12 +7,16 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.run.Duplicates;
@@ -70,6 +74,19 @@ public final class TableFixture implements AutoCloseable {
     }
 
     /** Where the log of the last table of {@link #NAME} lies in {@code store}, with a closing slash. */
+    /** The name of a slot of a log's first term. */
+    public static String firstTermSlot(long number) {
+        return new SlotName(0, number).objectName();
+    }
+
+    /** The name that a slot has in the log's folder, or will have if the term goes on. */
+    public static String slotName(Store root, Resources resources, long number) {
+        Placement placement = placement(root);
+        Log log = new Log(Storage.in(placement.logFolder(root), resources), Binding.unpublished(NAME, placement));
+        log.terms().findLater();
+        return log.nameOf(number);
+    }
+
     public static String logFolder(Store store) {
         return placement(store).logPath() + "/";
     }

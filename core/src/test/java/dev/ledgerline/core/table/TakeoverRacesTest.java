@@ -3,7 +3,6 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.fail;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
@@ -12,18 +11,15 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.Pause;
 import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -33,10 +29,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Fences that are sent blindly, among a predecessor's slots and a rival's fences. */
+/** A takeover among a predecessor's slots, its readers and a rival's fence. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TakeoverRacesTest {
-    private static final long RIVAL = 99;
 
     private final Cluster cluster = new Cluster(Cluster.DEFINITION);
     private final Cluster.Node sequencer = cluster.startRemote("sequencer");
@@ -60,7 +55,7 @@ class TakeoverRacesTest {
     }
 
     @Test
-    void aSuccessorDeletesTheMarkerBeforeItsFirstFence() {
+    void aSuccessorDeletesTheMarkerBeforeItsFence() {
         successor.pauseAt(Kind.CREATE.of("log/"), () -> assertThat(sequencer
                         .table()
                         .log()
@@ -76,8 +71,8 @@ class TakeoverRacesTest {
 
     @ParameterizedTest(name = "{0} won, {1} void")
     @CsvSource({"0, 1", "0, 7", "3, 0", "3, 2", "6, 7"})
-    void versionsAreFoundByNumberAndByTimeAmongBlindFencesAndVoidSlots(int won, int voids) {
-        successor.pauseAt(Kind.CREATE.of("log/"), () -> {
+    void versionsAreFoundByNumberAndByTimeBesideSlotsThatCameTooLate(int won, int voids) {
+        successor.pauseAt(Kind.DELETE.of("terms/"), () -> {
             for (int i = 0; i < won; i++) {
                 commitLater(sequencer);
             }
@@ -102,41 +97,102 @@ class TakeoverRacesTest {
     }
 
     @Test
-    void theFencesReachTheLastSlotThatAFullPipelineCanHold() {
-        long last = first + Log.MAX_IN_FLIGHT - 1;
-        sequencer.store.onEveryStep(step -> {
-            if (Kind.CREATE.of(Log.nameOf(last)).test(step)) {
-                throw new FaultyStore.LateWrite();
-            }
-        });
-        crashWithInFlight(first, Log.MAX_IN_FLIGHT - 1);
-        successor.pauseAt(Kind.CREATE.of(Log.nameOf(last)), cluster.store::landLateWrites);
+    void aSlotThatLandsAfterTheSuccessorHasReadTheLogIsNeitherAcknowledgedNorServed() {
+        Sequencer term = sequencer.table().log().leadership().sequencer();
+        try (Pause fence = successor.store.pauseAt(Kind.CREATE.of("/fence"))) {
+            CompletableFuture<Void> takeover =
+                    CompletableFuture.runAsync(() -> TableFixture.takeOver(successor.table()));
+            fence.awaitReached();
+            sequencer.pauseAt(Kind.CREATED.of("log/"), () -> {
+                follower.pauseAt(Kind.ANSWER.of("/fence"), () -> {
+                    fence.resume();
+                    takeover.join();
+                });
+                assertThat(follower.table().log().current().sequencerAddress()).isEqualTo("successor");
+            });
+
+            assertThatThrownBy(() -> submitUpkeep(term)).isInstanceOf(NotSequencerException.class);
+        }
+        successor.append(1);
+        follower.assertCurrent();
+        sequencer.assertCurrent();
+    }
+
+    @Test
+    void aSlotThatTheSuccessorHasReadIsAcknowledgedWithoutTheMarker() {
+        sequencer.pauseAt(Kind.CREATED.of("log/"), () -> TableFixture.takeOver(successor.table()));
+
+        submitUpkeep(sequencer.table().log().leadership().sequencer());
+
+        assertThat(follower.table().log().current().slot()).isEqualTo(first + 1);
+    }
+
+    @Test
+    void aSuccessorThatStandsStillBeforeItsFenceHoldsNobodyUpAndThenUndoesNothing() {
+        successor.pauseAt(Kind.CREATE.of("/fence"), () -> sequencer.append(2));
+
         succeed();
 
-        assertThat(successor.ledger.status().get(0).takeovers()).isOne();
+        follower.assertCurrent();
         cluster.assertDurable();
     }
 
     @Test
-    void noMoreSlotsAreInFlightThanASuccessorFences() {
+    void aMarkerThatIsCopiedBackDoesNotReviveItsTerm() {
+        Sequencer term = sequencer.table().log().leadership().sequencer();
+        succeed();
+        follower.table().log().log().markers().create(term.term());
+
+        assertThatThrownBy(() -> submitUpkeep(term)).isInstanceOf(NotSequencerException.class);
+    }
+
+    @Test
+    void cleanupDeletesTheSlotsThatCameTooLate() {
+        String late = cluster.slotName(first + 2);
+        crashWithInFlight(first, 2);
+        assertThat(cluster.objects(late)).hasSize(1);
+        succeed();
+
+        successor.outliveRetention();
+
+        assertThat(cluster.objects(late)).isEmpty();
+        cluster.assertDurable();
+    }
+
+    @Test
+    void everyVersionIsFoundAmongMoreTermsThanARootRecords() {
+        for (int term = 0; term < 100; term++) {
+            Cluster.Node next = term % 2 == 0 ? successor : sequencer;
+            TableFixture.takeOver(next.table());
+            next.append(1);
+        }
+
+        Table table = cluster.start().table();
+        for (long version = 1; version <= cluster.model.version(); version += 7) {
+            assertThat(table.commitAt(version).info().version()).isEqualTo(version);
+        }
+    }
+
+    @Test
+    void noMoreSlotsAreInFlightThanAListingLooksAhead() {
         sequencer.pauseAt(Kind.CREATE.of("log/"), () -> {
             sendInVain(Log.MAX_IN_FLIGHT - 1);
             assertRefused(ErrorCode.BUSY, () -> sequencer.send(Edit.add("waits", 1), CommitOptions.NONE));
         });
         sequencer.send(Edit.add("first", 1), CommitOptions.NONE);
 
-        assertThat(cluster.objects(Log.nameOf(first + Log.MAX_IN_FLIGHT))).isEmpty();
+        assertThat(cluster.objects(cluster.slotName(first + Log.MAX_IN_FLIGHT))).isEmpty();
     }
 
     @Test
     void aSlotThatWasWrittenBehindALostOneIsNotAcknowledged() {
         Sequencer term = sequencer.table().log().leadership().sequencer();
-        try (Pause lost = sequencer.store.pauseAt(Kind.CREATE.of(Log.nameOf(first)))) {
+        try (Pause lost = sequencer.store.pauseAt(Kind.CREATE.of(cluster.slotName(first)))) {
             CompletableFuture<Void> earlier = CompletableFuture.runAsync(() -> submitUpkeep(term));
             lost.awaitReached();
             // The second proposer sleeps only once its own slot has landed.
             cluster.clock.onNextSleepOf(Duration.ofMillis(1), () -> {
-                assertThat(cluster.objects(Log.nameOf(first + 1))).hasSize(1);
+                assertThat(cluster.objects(cluster.slotName(first + 1))).hasSize(1);
                 succeed();
                 lost.resume();
                 assertThatThrownBy(earlier::join).hasCauseInstanceOf(NotSequencerException.class);
@@ -158,39 +214,14 @@ class TakeoverRacesTest {
     }
 
     @Test
-    void whoeverSawARivalsFenceLastCannotReachBehindTheLeadersFences() {
-        long rivals = first + 3;
-        successor.pauseAt(Kind.CREATE.of("log/"), () -> fenceAsRival(rivals));
-        TableFixture.takeOver(successor.table());
+    void aRivalWhoseFenceCameFirstKeepsItsTermAndItsMarker() {
+        successor.pauseAt(Kind.DELETE.of("terms/"), () -> TableFixture.takeOver(follower.table()));
 
-        // Such a process deletes the rival's marker, and leaves the leader's.
-        assertThat(fenceAsRival(rivals + Log.MAX_IN_FLIGHT)).isFalse();
-        successor.append(1);
-        cluster.assertDurable();
-    }
-
-    @Test
-    void aTermThatNeverLedGetsNoWordFromAnEarlierTermOfItsProcess() {
-        successor.pauseAt(Kind.CREATE.of("log/"), () -> {
-            follower.table().log().log().markers().create(RIVAL);
-            fenceAsRival(first);
-            follower.assertCurrent();
-        });
         succeed();
 
-        follower.assertCurrent();
-    }
-
-    @Test
-    void lateFencesThatFillAWholeGapOfCleanupAreNotTakenForTheLog() {
-        sequencer.outliveRetention();
-        for (long freed = first; freed < sequencer.table().log().log().floor(); freed++) {
-            assertThat(fenceAsRival(freed)).isTrue();
-        }
-        // Only the number, so that the follower reads the slots from the store.
-        follower.feedLink = delivery -> Arrays.copyOf(delivery.arrive(), Long.BYTES);
-
-        follower.assertCurrent();
+        assertThat(successor.table().describe(At.newest()).sequencer()).isEqualTo("follower");
+        assertThat(follower.ledger.status().get(0).takeovers()).isOne();
+        assertThat(cluster.objects("terms/")).hasSize(1);
     }
 
     /** Release 0.1 reads format 1 alone, and would take over without deleting the marker. */
@@ -201,19 +232,6 @@ class TakeoverRacesTest {
         int formatOffset = "LDGRS".length();
         assertThat(cluster.objects("log/"))
                 .allMatch(name -> cluster.store.objects().read(name)[formatOffset] > 1);
-    }
-
-    @Test
-    void aSequencerOfAnOlderFormatIsDeposedByTheFirstWriteThoughItAnswers() {
-        Log log = new Log(
-                sequencer.table().log().storage(), sequencer.table().log().binding());
-        log.markers().delete(start.sequencer().term());
-        log.fill(slotOf(first, new Entry.Fence(RIVAL, "released", false, false, 0)));
-        successor.link = delivery -> fail("It cannot read a forwarded request.");
-
-        successor.append(1);
-
-        assertThat(successor.table().describe(At.newest()).sequencer()).isEqualTo("successor");
     }
 
     private void succeed() {
@@ -241,7 +259,7 @@ class TakeoverRacesTest {
     private void crashWithInFlight(long slot, int behindIt) {
         Sequencer term = sequencer.table().log().leadership().sequencer();
         cluster.clock.advance(Duration.ofSeconds(1));
-        sequencer.pauseAt(Kind.CREATE.of(Log.nameOf(slot)), () -> {
+        sequencer.pauseAt(Kind.CREATE.of(cluster.slotName(slot)), () -> {
             sendInVain(behindIt);
             sequencer.store.crash();
         });
@@ -259,24 +277,5 @@ class TakeoverRacesTest {
 
     private static void submitUpkeep(Sequencer term) {
         term.submit(draft -> List.of(new Entry.FilesRewritten(List.of(), List.of(), List.of())));
-    }
-
-    /** One of the fences of a second term of the sequencer's process, whose others are lost. */
-    private boolean fenceAsRival(long slot) {
-        return new Log(follower.table().log().storage(), follower.table().log().binding())
-                .fill(slotOf(slot, new Entry.Fence(RIVAL, "sequencer", true, true)));
-    }
-
-    private Slot slotOf(long number, Entry.Fence fence) {
-        int unconfirmed = (int) Math.min(number - first, Log.MAX_IN_FLIGHT - 1);
-        return new Slot(
-                fence.term(),
-                start.digest(),
-                number,
-                start.version(),
-                start.version(),
-                start.timeMillis(),
-                unconfirmed,
-                List.of(fence));
     }
 }

@@ -10,7 +10,6 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.LiveRun;
@@ -138,7 +137,7 @@ class UpkeepRacesTest {
         node.append(5);
         Cluster.Node reader = cluster.start();
         reader.assertCurrent();
-        reader.pauseAt(Kind.READ.of(Log.nameOf(1)), node::outliveRetention);
+        reader.pauseAt(Kind.READ.of(cluster.slotName(1)), node::outliveRetention);
         reader.resources.resources().cache().clear();
 
         List<CommitInfo> history = reader.table().history(Long.MAX_VALUE, 100);

@@ -9,7 +9,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.TestResources;
-import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
@@ -228,7 +227,7 @@ class VerifyTest {
     void aLostSlotIsNamed() {
         try (TableFixture fixture = new TableFixture(4, TableFixture.DEFINITION)) {
             fixture.commitRandom(COMMITS);
-            String slot = Log.nameOf(1200);
+            String slot = TableFixture.firstTermSlot(1200);
             fixture.store.delete(fixture.objects(slot));
             fixture.restart();
 

@@ -1,0 +1,120 @@
+package dev.ledgerline.core.log;
+
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a log's terms begin, and so under which name each slot lies. Every state comes from a root or a replay, which
+ * tell this of its term, so it knows the term of every slot up to there. Earlier ones it finds by their fences. Thread-safe.
+ */
+public final class Terms {
+    private final Store store;
+    private final NavigableMap<Long, Long> firstSlots = new ConcurrentSkipListMap<>(Map.of(0L, 0L));
+    private final NavigableMap<Long, Long> ordinals = new ConcurrentSkipListMap<>(Map.of(0L, 0L));
+
+    Terms(Store store) {
+        this.store = store;
+    }
+
+    public synchronized void learn(long ordinal, long firstSlot) {
+        if (!firstSlots.containsKey(ordinal)) {
+            ordinals.put(firstSlot, ordinal);
+            firstSlots.put(ordinal, firstSlot);
+        }
+    }
+
+    /** The ordinal of the last term that this process knows of. Reads nothing. */
+    public long newest() {
+        return firstSlots.lastKey();
+    }
+
+    /** Asks the store for terms after those that are known, and returns whether there were any. */
+    public boolean findLater() {
+        long known = newest();
+        long next = known + 1;
+        while (readFence(next) != null) {
+            next++;
+        }
+        return newest() > known;
+    }
+
+    /** The first slot of a later term than the first, which is then durable, or null if the store has none now. */
+    public @Nullable Slot readFence(long ordinal) {
+        String name = SlotName.ofFence(ordinal).objectName();
+        Slot fence = IoClass.LOG
+                .call(() -> Optional.ofNullable(Envelope.SLOT.read(store, name, Slot.class)))
+                .orElse(null);
+        if (fence != null && !store.isRemote() && !firstSlots.containsKey(ordinal)) {
+            // A file server that restarts before the sync takes the link back, and the sync says nothing of that.
+            store.makeDurable(name);
+            if (!fence.equals(Envelope.SLOT.read(store, name, Slot.class))) {
+                return readFence(ordinal);
+            }
+        }
+        if (fence != null) {
+            if (fence.entries().stream()
+                    .noneMatch(entry -> entry instanceof Entry.Fence term && term.ordinal() == ordinal)) {
+                throw new CorruptException(name, "it holds another slot");
+            }
+            learn(ordinal, fence.number());
+        }
+        return fence;
+    }
+
+    /** For a term that is known to have begun. */
+    long firstSlotOf(long ordinal) {
+        Long first = find(ordinal);
+        if (first == null) {
+            throw CorruptException.missing(SlotName.ofFence(ordinal).objectName());
+        }
+        return first;
+    }
+
+    /** A slot behind all that this process has seen is taken to be of the newest term that it knows. */
+    SlotName nameOf(long slot) {
+        while (true) {
+            Map.Entry<Long, Long> later = ordinals.higherEntry(slot);
+            SlotName likely = likelyNameOf(slot);
+            if (later == null || likely.isFence() || later.getValue() <= likely.ordinal() + 1) {
+                return likely;
+            }
+            learnOneBetween(likely.ordinal(), later.getValue());
+        }
+    }
+
+    /** Reads nothing. */
+    SlotName likelyNameOf(long slot) {
+        Map.Entry<Long, Long> term = Objects.requireNonNull(ordinals.floorEntry(Math.max(0, slot)));
+        return term.getKey() == slot ? SlotName.ofFence(term.getValue()) : new SlotName(term.getValue(), slot);
+    }
+
+    /** Halves the range, but goes around damage, which must not cost the slots of other terms. */
+    private void learnOneBetween(long low, long high) {
+        long count = high - low - 1;
+        for (long tried = 0; ; tried++) {
+            try {
+                firstSlotOf(low + 1 + (count / 2 + tried) % count);
+                return;
+            } catch (CorruptException e) {
+                if (tried == count - 1) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private @Nullable Long find(long ordinal) {
+        if (!firstSlots.containsKey(ordinal)) {
+            readFence(ordinal);
+        }
+        return firstSlots.get(ordinal);
+    }
+}
