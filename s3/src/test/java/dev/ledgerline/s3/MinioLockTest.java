@@ -24,11 +24,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -139,14 +142,15 @@ class MinioLockTest {
 
     @Test
     void aWriterThatStopsAmidALargeObjectKeepsNobodyFromItsName() throws Exception {
-        createBesideHalfSent("large", LARGE);
+        besideHalfSent("large", frozen -> frozen.create("large", ByteBuffer.wrap(filled(LARGE, 1))));
     }
 
     /** No process can stop between the packets of one write, but a network can. */
-    @Test
-    @KnownBug("half-sent-slot-locks-minio")
-    void aCutAmidASmallObjectKeepsNobodyFromItsName() throws Exception {
-        createBesideHalfSent("small", Store.ONE_WRITE_BYTES);
+    @ParameterizedTest
+    @ValueSource(ints = {300, LARGE})
+    void aCutAmidASlotKeepsNobodyFromItsName(int length) throws Exception {
+        String name = "slot-" + length;
+        besideHalfSent(name, frozen -> frozen.put(name, ByteBuffer.wrap(filled(length, 1))));
     }
 
     @Test
@@ -186,7 +190,7 @@ class MinioLockTest {
         }
     }
 
-    private static void createBesideHalfSent(String name, int length) throws Exception {
+    private static void besideHalfSent(String name, Consumer<Store> write) throws Exception {
         try (ServerSocket relay = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 S3Client relayed = clientAt(relay.getLocalPort());
                 Socket stuck = new Socket(InetAddress.getLoopbackAddress(), port)) {
@@ -202,7 +206,7 @@ class MinioLockTest {
                 }
             });
             Store frozen = checked(relayed);
-            var unused = THREADS.submit(() -> frozen.create(name, ByteBuffer.wrap(filled(length, 1))));
+            var unused = THREADS.submit(() -> write.accept(frozen));
             assertThat(halved).succeedsWithin(Duration.ofMinutes(1));
 
             assertThatCode(() -> assertThat(store.create(name, ByteBuffer.wrap(filled(10, 2))))

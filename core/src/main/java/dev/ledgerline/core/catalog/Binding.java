@@ -84,12 +84,6 @@ public final class Binding {
         return true;
     }
 
-    /** Says that the next record may come without a seal. Whoever does so then deletes the log's markers. */
-    public void condemn() {
-        Published own = Objects.requireNonNull(published);
-        own.catalog().condemn(own.record());
-    }
-
     /** For a takeover that has created its marker: whether that may outlast the log. */
     public boolean isCondemned() {
         Published own = published;

@@ -38,6 +38,8 @@ public final class Catalog {
     /** People and tools may leave other things among the records. */
     private static final int LISTED = 8;
 
+    private static final int LISTED_MARKERS = 1000;
+
     private final Store root;
     private final Cores cores;
 
@@ -149,6 +151,9 @@ public final class Catalog {
             } else if (last != null && last.isInPlace()) {
                 Envelope.CATALOG.create(root, nameOf(name, 0), last);
             }
+            if (last != null && last.placement() != null) {
+                condemn(last, last.placement());
+            }
             boolean isFirst = root.size(nameOf(name, next.number()) + COPY) < 0
                     && Envelope.CATALOG.create(root, nameOf(name, next.number()), next);
             CatalogRecord winner = isFirst ? next : read(name, next.number());
@@ -187,8 +192,13 @@ public final class Catalog {
         return holds[0] && holds[1];
     }
 
-    void condemn(CatalogRecord record) {
+    /** Reads and commits rest on a log's marker alone. A takeover that makes one too late for this finds the object. */
+    private void condemn(CatalogRecord record, Placement log) {
         Envelope.WITNESS.create(root, condemnationOf(record), "");
+        List<String> markers = root.list(log.logPath() + "/" + Placement.MARKERS, "", LISTED_MARKERS);
+        if (!markers.isEmpty()) {
+            root.delete(markers);
+        }
     }
 
     boolean isCondemned(CatalogRecord record) {

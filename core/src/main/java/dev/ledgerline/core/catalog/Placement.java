@@ -13,6 +13,10 @@ import java.util.HexFormat;
  *     lies in that folder itself
  */
 public record Placement(@Tag("l") String location, @Tag("i") String incarnation) {
+
+    /** In a log's folder. */
+    public static final String MARKERS = "terms/";
+
     /** In a table's folder, what is not data. */
     public static final String METADATA = "_ledgerline";
 

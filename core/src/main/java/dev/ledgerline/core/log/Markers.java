@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.Store;
@@ -10,7 +11,7 @@ import java.util.function.Predicate;
 
 /** The objects that show which terms nobody has set out to end. Thread-safe. */
 public final class Markers {
-    private static final String FOLDER = "terms/";
+    private static final String FOLDER = Placement.MARKERS;
     private static final int LISTED = 1000;
 
     private final Store store;

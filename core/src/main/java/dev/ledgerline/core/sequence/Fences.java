@@ -72,7 +72,7 @@ final class Fences {
         TableState end = look.get();
         if (end.termOrdinal() <= ordinal) {
             // A fence must not hide a loss.
-            check.require(LogCheck.lastOf(found));
+            check.requireUnlessFenced(LogCheck.lastOf(found), ordinal);
             check.corroborate(end);
             if (end.slot() < 0 || end.termOrdinal() < ordinal) {
                 throw CorruptException.missing(SlotName.ofFence(ordinal).objectName());

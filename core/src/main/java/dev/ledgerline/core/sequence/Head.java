@@ -354,7 +354,8 @@ public final class Head {
                 TableState end = reader.readToEnd(known, word);
                 boolean isVouchedFor =
                         word != null && word.term().equals(end.sequencer()) && !marker.isGone(word.term());
-                return new Reading(known, !isVouchedFor && check.corroborate(end) ? reader.readToEnd(end, null) : end);
+                return new Reading(
+                        known, !isVouchedFor && check.corroborate(end) ? reader.readToEnd(known, null) : end);
             });
             if (!watermark.makeServable(reading.end)) {
                 continue;

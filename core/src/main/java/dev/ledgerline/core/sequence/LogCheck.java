@@ -124,12 +124,17 @@ final class LogCheck {
 
     private void require(Seen seen, TableState end) {
         Slot.Stamp stamp = seen.slot().stamp();
-        if (seen.confirmed()
-                || (stamp != null
-                        && end.isSequencedBy(stamp.term())
-                        && !log.holds(seen.slot())
-                        && log.terms().newest() == end.termOrdinal())) {
+        if (seen.confirmed()) {
             requireBase(seen.slot());
+        } else if (stamp != null && end.isSequencedBy(stamp.term())) {
+            requireUnlessFenced(seen.slot(), end.termOrdinal());
+        }
+    }
+
+    /** For a slot that was stored but not confirmed. Once its term has ended, its number may be another's. */
+    void requireUnlessFenced(SlotId stored, long ordinal) {
+        if (!log.holdsOrHasPassed(stored) && log.terms().newest() == ordinal) {
+            throw stopFor(stored);
         }
     }
 

@@ -175,12 +175,14 @@ public final class Takeover {
         AtomicBoolean isCondemned = new AtomicBoolean();
         Entry.Fence fence = null;
         if (end != null) {
+            AtomicBoolean isHeld = new AtomicBoolean();
             // Whoever finds a loss or condemns the log after these looks deletes the new marker.
             head.check()
                     .together(
                             () -> head.check().corroborate(end),
-                            () -> isCondemned.set(log.binding().isCondemned()));
-            fence = fence(end, term.get(), address, isCondemned.get());
+                            () -> isCondemned.set(log.binding().isCondemned()),
+                            () -> isHeld.set(log.holds(LogCheck.lastOf(end))));
+            fence = isHeld.get() ? fence(end, term.get(), address, isCondemned.get()) : null;
         }
         TableState fenced = fence == null ? null : head.look();
         if (fence != null && fenced != null && fenced.isSequencedBy(fence.term())) {

@@ -282,11 +282,11 @@ final class NameChanges {
 
     /** Ends the holder's log on the conditions of a {@link Request.Seal}, and returns the record that follows it. */
     private CatalogRecord publish(Holder holder, CatalogRecord next, @Nullable Long version, long highestVersion) {
-        boolean isSealed = false;
+
         if (holder.table != null && holder.state != null && holder.state.identity() != null) {
             try {
                 holder.table.router().send(new Request.Seal(next, holder.liveId(), version, highestVersion));
-                isSealed = true;
+
             } catch (LedgerlineException e) {
                 CatalogRecord winner = successorAfter(e, next);
                 if (winner != null) {
@@ -299,10 +299,7 @@ final class NameChanges {
             }
         }
         try {
-            if (holder.table != null && !isSealed) {
-                holder.table.log().binding().condemn();
-                holder.table.log().log().markers().deleteAll();
-            }
+
             return holder.table == null
                     ? catalog.publish(holder.record, next)
                     : holder.table.log().binding().end(next);

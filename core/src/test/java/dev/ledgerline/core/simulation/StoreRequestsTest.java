@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a commit and a read ask of the store, on a quiet table. In a directory every request is made in turn. */
 class StoreRequestsTest {
-    /** Long enough for the marker to be read twice, since any one read may be slow. */
-    private static final Duration ROUND_TRIP = Duration.ofMillis(24);
+    /** Long enough for the read of the marker to be hedged, once. */
+    private static final Duration ROUND_TRIP = Duration.ofMillis(15);
 
     /** The fake store makes a ranged read of a size and a read, so that counts as the first alone. */
     private static final Set<Kind> REQUESTS = Set.of(Kind.CREATE, Kind.READ, Kind.LIST, Kind.DELETE);
@@ -60,7 +60,8 @@ class StoreRequestsTest {
                     read(bench.start("follower"));
                 }
                 commit(sequencer);
-                sequencer.sleep(Duration.ofSeconds(pauseSeconds));
+                // The hedges of earlier requests end first.
+                sequencer.sleep(ROUND_TRIP.plusSeconds(pauseSeconds));
 
                 Bench.Node node = bench.start(address);
                 List<StoreStep> steps = node.store.recordSteps();

@@ -251,9 +251,10 @@ class FeedRacesTest {
             sequencer.append(1);
             follower.feedLink = delivery -> {
                 byte[] answer = delivery.arrive();
-                if (answer.length > Long.BYTES) {
-                    answer[answer.length - 20] ^= 1;
+                if (answer.length <= Long.BYTES) {
+                    return answer;
                 }
+                answer[answer.length - 20] ^= 1;
                 return Arrays.copyOf(answer, answer.length - cut);
             };
             follower.assertCurrent();
