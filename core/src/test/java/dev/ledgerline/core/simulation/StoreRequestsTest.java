@@ -68,6 +68,8 @@ class StoreRequestsTest {
                 long startNanos = node.nanoTime();
                 work.accept(node);
                 long tookNanos = node.nanoTime() - startNanos;
+                // A request is recorded when it ends, and so is a hedge that was left behind.
+                node.sleep(ROUND_TRIP);
                 cost[0] = new Cost(
                         steps.stream()
                                 .filter(step -> REQUESTS.contains(step.kind()))
