@@ -80,12 +80,11 @@ final class PostingMerge {
         for (Source source : sources) {
             count = source.take(base, limit, count);
         }
-        sources.removeIf(source -> source.next == source.end && !(source.nextPage() && source.load()));
-        sorter.sort(round, count, limit);
-        long rowMask = (1L << rowBits) - 1;
-        for (int i = 0; i < count; i++) {
-            out.add(base + (round[i] >>> rowBits), (int) (round[i] & rowMask));
+        if (sources.size() > 1) {
+            sorter.sort(round, count, limit);
         }
+        out.addAll(round, count, rowBits, base, 0);
+        sources.removeIf(source -> source.next == source.end && !(source.nextPage() && source.load()));
     }
 
     private final class Source {

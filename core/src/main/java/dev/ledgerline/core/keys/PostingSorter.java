@@ -134,10 +134,7 @@ public final class PostingSorter implements AutoCloseable {
     private static void drain(int number, Column column, KeyOutput out) {
         new LongSort().sort(column.postings, column.count, Long.MAX_VALUE);
         try (PostingWriter writer = out.writer(number)) {
-            for (int i = 0; i < column.count; i++) {
-                long posting = column.postings[i];
-                writer.add(posting >>> ROW_BITS, column.firstRow + (int) (posting & ((1L << ROW_BITS) - 1)));
-            }
+            writer.addAll(column.postings, column.count, ROW_BITS, 0, column.firstRow);
         }
         column.count = 0;
     }

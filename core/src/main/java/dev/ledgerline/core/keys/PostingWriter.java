@@ -51,6 +51,33 @@ public final class PostingWriter implements AutoCloseable {
         lastRow = row;
     }
 
+    /**
+     * Like {@link #add} for each of some ascending numbers: a hash less {@code firstHash}, above {@code rowBits} of a row less
+     * {@code firstRow}.
+     */
+    void addAll(long[] postings, int size, int rowBits, long firstHash, int firstRow) {
+        long rowMask = (1L << rowBits) - 1;
+        for (int from = 0; from < size; ) {
+            add(firstHash + (postings[from] >>> rowBits), firstRow + (int) (postings[from] & rowMask));
+            int to = Math.min(size, from + 1 + PageShape.MAX_POSTINGS - count);
+            int at = count - 1;
+            int hashRank = rank;
+            for (int i = from + 1; i < to; i++) {
+                long change = postings[i] ^ postings[i - 1];
+                at += (int) (-change >>> 63);
+                hashRank += (int) (-(change >>> rowBits) >>> 63);
+                hashes[at] = firstHash + (postings[i] >>> rowBits);
+                rows[at] = firstRow + (postings[i] & rowMask);
+                ranks[at] = hashRank;
+            }
+            count = at + 1;
+            rank = hashRank;
+            lastHash = hashes[at];
+            lastRow = (int) rows[at];
+            from = to;
+        }
+    }
+
     /** Orders two postings without a branch on whether the hash repeats, which no processor could predict. */
     static long compare(long hash, int row, long otherHash, int otherRow) {
         return ((long) Long.signum(hash - otherHash) << Integer.SIZE) + row - otherRow;
