@@ -17,8 +17,8 @@ public final class IndexReader {
     private static final int LEAVES_PER_SLICE = 256;
 
     final PageReader pages;
-    final Leaf leaf = new Leaf();
 
+    private final Leaf leaf = new Leaf();
     private final PackedIntervals longKeys = PackedIntervals.create(false);
     private final PackedIntervals byteKeys = PackedIntervals.create(true);
     private final ByteSource held = new ByteSource();
@@ -92,7 +92,8 @@ public final class IndexReader {
         PackedIntervals keys = keysOf(index);
         int columns = index.head.partitions.size();
         for (byte[] page : index.head.unbounded) {
-            matches.addHeld(leaf, leaf.search(open(page), keys, null, columns, tests), page);
+            int found = leaf.search(open(page), keys, null, columns, tests);
+            matches.hold(leaf, found, open(page));
         }
         try {
             pages.read(index.head.pieces, leaves.addresses, 0, leaves.count(), (i, page) -> {
@@ -111,7 +112,7 @@ public final class IndexReader {
     }
 
     /** A page that is held in an array of its own, with a source's slack. */
-    ByteSource open(byte[] page) {
+    private ByteSource open(byte[] page) {
         return held.wrap(page, 0, page.length - ByteSource.SLACK_BYTES);
     }
 

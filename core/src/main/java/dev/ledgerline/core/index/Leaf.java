@@ -2,13 +2,10 @@ package dev.ledgerline.core.index;
 
 import dev.ledgerline.core.interval.PackedIntervals;
 import dev.ledgerline.core.interval.Sieve;
-import dev.ledgerline.core.run.ByteSink;
 import dev.ledgerline.core.run.ByteSource;
-import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.LittleEndian;
 import dev.ledgerline.core.run.PackedNumbers;
 import dev.ledgerline.core.run.RowBatch;
-import dev.ledgerline.core.run.ShortBytes;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +26,10 @@ final class Leaf {
     /** Their rows in the run. */
     final int[] rows = new int[MOST_ENTRIES];
 
+    /** How many entries that leaf has in all. */
+    int entries;
+
     private final PackedNumbers[] partitionIds = new PackedNumbers[PartitionColumn.MOST_COLUMNS];
-    private final ByteSink partitionValues = new ByteSink(0);
 
     /** Counts the entries that pass. Without a sieve, all intervals do. */
     int search(
@@ -40,6 +39,7 @@ final class Leaf {
             int partitionColumns,
             List<PartitionTest> tests) {
         int count = in.readCount(MOST_ENTRIES);
+        entries = count;
         keys.open(in, count);
         int found = sieve == null ? all(count) : keys.select(sieve, places);
         if (found == 0) {
@@ -74,9 +74,8 @@ final class Leaf {
         return kept;
     }
 
-    /** Adds the entries at {@code chosen[from, to)}, whose rows are at the same places of {@code chosenRows}. */
-    void readEntries(
-            ByteSource in, TextShapes shapes, byte[] chosen, int[] chosenRows, int from, int to, EntryBatch into) {
+    /** Copies out the entries at {@code chosen[from, to)}, and replaces each place by where its copy starts. */
+    static void copyEntries(ByteSource in, TextShapes shapes, int[] chosen, int from, int to, PackedEntries into) {
         byte[] page = in.bytes;
         int count = in.readCount(MOST_ENTRIES);
         int end = in.limit - Integer.BYTES;
@@ -87,32 +86,16 @@ final class Leaf {
         PackedNumbers partitionCodes = PackedNumbers.readFrom(in, count);
         int meanBytes = in.readCount(in.remaining());
         PackedNumbers offsets = PackedNumbers.readFrom(in, count);
-        int lastCode = -1;
-        int lastStart = 0;
-        int partition = 0;
+        into.makeRoom(to - from, meanBytes);
         for (int i = from; i < to; i++) {
             int place = chosen[i];
             int pathCode = (int) pathCodes.get(place);
-            int pathStart = in.position + place * meanBytes + (int) offsets.get(place);
             int codeAndFlags = (int) partitionCodes.get(place);
-            int code = codeAndFlags >>> FLAG_BITS;
-            int start = pathStart + shapes.packedBytes(pathCode);
-            int bytes = shapes.packedBytes(code);
-            if (code != lastCode || ShortBytes.sharedPrefix(page, start, bytes, page, lastStart, bytes) < bytes) {
-                partition = partitionIdOf(shapes, code, page, start, into);
-                lastCode = code;
-                lastStart = start;
-            }
-            int flags = codeAndFlags & RowBatch.ALL_FLAGS;
-            int at = into.add(
-                    chosenRows[i], shapes.length(pathCode), sizes.get(place), times.get(place), flags, partition);
-            shapes.unpack(pathCode, page, pathStart, into.pathBytes(), at);
+            chosen[i] = into.begin(sizes.get(place), times.get(place), pathCode, codeAndFlags);
+            into.addTexts(
+                    page,
+                    in.position + place * meanBytes + (int) offsets.get(place),
+                    shapes.packedBytes(pathCode) + shapes.packedBytes(codeAndFlags >>> FLAG_BITS));
         }
-    }
-
-    private int partitionIdOf(TextShapes shapes, int code, byte[] page, int start, EntryBatch batch) {
-        partitionValues.reserve(shapes.length(code) + Long.BYTES);
-        shapes.unpack(code, page, start, partitionValues.bytes, 0);
-        return batch.partitionIdOf(partitionValues.bytes, 0, shapes.length(code));
     }
 }

@@ -6,37 +6,42 @@ import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The rows that a search found. As far as there is room, it lists where in the leaves their entries are, and holds
- * those leaves too. Once it has been narrowed, threads may read it side by side.
+ * The rows that a search found. As far as there is room it holds their entries. Of further rows it lists where in the
+ * leaves they lie, and of the rest only their numbers. Once it has been narrowed, threads may read it side by side.
  */
 public final class Matches {
     /** A row and its place, with the slack of growing arrays. */
-    private static final int BYTES_PER_MATCH = 8;
+    private static final int BYTES_PER_MATCH = 12;
 
-    private static final int BYTES_PER_LEAF = 32;
+    private static final int BYTES_PER_LEAF = 24;
 
     /** The memory that a plan has for its searches. */
     public interface Room {
-        boolean tryList(int bytes);
+        boolean tryHold(int bytes);
 
-        boolean tryHoldLeaf(int bytes);
+        boolean tryList(int bytes);
     }
 
     private final ColumnIndex index;
     private final Room room;
+    private final PackedEntries entries = new PackedEntries();
     private @Nullable RoaringBitmap unlisted;
     private int[] rows = {};
-    private byte[] places = {};
+
+    /** For the first {@link #held} matches, in {@link #entries}. For the others, in their leaves. */
+    private int[] places = {};
+
+    private int held;
     private int count;
 
-    // For each leaf: where it is stored, its bytes if they are held, and where its matches end.
-    private long[] addresses = new long[4];
-    private byte[] @Nullable [] held = new byte[4][];
-    private int[] ends = new int[4];
+    // For each leaf of those others: where it is stored, and where its matches end.
+    private long[] addresses = {};
+    private int[] ends = {};
     private int leaves;
 
     Matches(ColumnIndex index, Room room) {
@@ -48,46 +53,50 @@ public final class Matches {
         if (found == 0) {
             return;
         }
-        if (unlisted == null && room.tryList(BYTES_PER_LEAF + found * BYTES_PER_MATCH)) {
-            byte[] copy = room.tryHoldLeaf(page.remaining())
-                    ? Arrays.copyOfRange(page.bytes, page.position, page.limit + ByteSource.SLACK_BYTES)
-                    : null;
-            list(leaf, found, address, copy);
+        int entryBytes = PackedEntries.HEADER_BYTES + page.remaining() / leaf.entries;
+        if (leaves == 0 && room.tryHold(found * (BYTES_PER_MATCH + entryBytes))) {
+            hold(leaf, found, page);
+        } else if (unlisted == null && room.tryList(BYTES_PER_LEAF + found * BYTES_PER_MATCH)) {
+            append(leaf, found);
+            noteLeaf(address);
         } else {
             unlisted = unlisted == null ? new RoaringBitmap() : unlisted;
             unlisted.addN(leaf.rows, 0, found);
         }
     }
 
-    void addHeld(Leaf leaf, int found, byte[] page) {
-        if (found > 0) {
-            list(leaf, found, 0, page);
-        }
+    void hold(Leaf leaf, int found, ByteSource page) {
+        Leaf.copyEntries(page, index.head.shapes, leaf.places, 0, found, entries);
+        append(leaf, found);
+        held = count;
     }
 
-    private void list(Leaf leaf, int found, long address, byte @Nullable [] page) {
+    private void append(Leaf leaf, int found) {
         if (count + found > rows.length) {
             rows = Arrays.copyOf(rows, count + count / 2 + found);
             places = Arrays.copyOf(places, rows.length);
         }
-        if (leaves == ends.length) {
-            addresses = Arrays.copyOf(addresses, 2 * leaves);
-            held = Arrays.copyOf(held, 2 * leaves);
-            ends = Arrays.copyOf(ends, 2 * leaves);
-        }
         System.arraycopy(leaf.rows, 0, rows, count, found);
-        for (int i = 0; i < found; i++) {
-            places[count + i] = (byte) leaf.places[i];
-        }
+        System.arraycopy(leaf.places, 0, places, count, found);
         count += found;
+    }
+
+    private void noteLeaf(long address) {
+        if (leaves == ends.length) {
+            addresses = Arrays.copyOf(addresses, 16 + 2 * leaves);
+            ends = Arrays.copyOf(ends, addresses.length);
+        }
         addresses[leaves] = address;
-        held[leaves] = page;
         ends[leaves++] = count;
     }
 
-    /** How many are listed. */
+    /** How many are held or listed. */
     public int count() {
         return count;
+    }
+
+    public RoaringBitmap listedRows() {
+        return RowMask.bitmapOf(rows, 0, count);
     }
 
     /** The rows for which there was no room in the list, for the caller to own. */
@@ -97,8 +106,17 @@ public final class Matches {
         return taken;
     }
 
-    public RoaringBitmap listedRows() {
-        return RoaringBitmap.bitmapOfUnordered(Arrays.copyOf(rows, count));
+    /** Drops the rows that are no candidates, and returns all others, listed or not. */
+    public RoaringBitmap narrowTo(RoaringBitmap candidates) {
+        keep(candidates::contains);
+        RoaringBitmap kept = listedRows();
+        kept.or(RoaringBitmap.and(takeUnlisted(), candidates));
+        return kept;
+    }
+
+    /** Keeps only the listed rows that are wanted, and takes those out of {@code wanted}. */
+    public void takeFrom(RoaringBitmap wanted) {
+        keep(wanted::checkedRemove);
     }
 
     /** Drops the listed rows that are dead. */
@@ -109,70 +127,66 @@ public final class Matches {
         }
     }
 
-    /** Keeps only the listed rows that are wanted, and takes those out of {@code wanted}. */
-    public void takeFrom(RoaringBitmap wanted) {
+    private void keep(IntPredicate wanted) {
         for (int i = 0; i < count; i++) {
-            rows[i] = wanted.checkedRemove(rows[i]) ? rows[i] : RowMask.STRUCK_OUT;
+            rows[i] = wanted.test(rows[i]) ? rows[i] : RowMask.STRUCK_OUT;
         }
         closeGaps();
     }
 
     private void closeGaps() {
-        int kept = 0;
+        int from = held;
+        held = moveUp(0, held, 0);
+        count = held;
         int keptLeaves = 0;
-        for (int leaf = 0, i = 0; leaf < leaves; leaf++) {
-            int before = kept;
-            for (int end = ends[leaf]; i < end; i++) {
-                int row = rows[i];
-                rows[kept] = row;
-                places[kept] = places[i];
-                kept += ~row >>> (Integer.SIZE - 1);
-            }
-            if (kept > before) {
+        for (int leaf = 0; leaf < leaves; leaf++) {
+            int before = count;
+            count = moveUp(from, ends[leaf], count);
+            from = ends[leaf];
+            if (count > before) {
                 addresses[keptLeaves] = addresses[leaf];
-                held[keptLeaves] = held[leaf];
-                ends[keptLeaves++] = kept;
+                ends[keptLeaves++] = count;
             }
         }
-        count = kept;
         leaves = keptLeaves;
+    }
+
+    /** Moves the matches in {@code [from, to)} that are not struck out to {@code start}, and returns where they end. */
+    private int moveUp(int from, int to, int start) {
+        int end = start;
+        for (int i = from; i < to; i++) {
+            int row = rows[i];
+            rows[end] = row;
+            places[end] = places[i];
+            end += ~row >>> (Integer.SIZE - 1);
+        }
+        return end;
     }
 
     /** Adds the listed entries {@code [from, to)}. If a leaf has been damaged since the search, the run supplies them. */
     public void read(Run run, int from, int to, IndexReader reader, EntryBatch into) {
         int before = into.count();
+        entries.unpack(index.head.shapes, places, from, Math.min(to, held), rows, from, into);
         try {
-            readLeaves(from, to, reader, into);
+            if (to > held) {
+                readLeaves(Math.max(from, held), to, reader, into);
+            }
         } catch (CorruptException damage) {
             index.noteDamage(damage);
-            into.addRows(
-                    run, RoaringBitmap.bitmapOfUnordered(Arrays.copyOfRange(rows, from + into.count() - before, to)));
+            into.addRows(run, RowMask.bitmapOf(rows, from + into.count() - before, to));
         }
         into.endStretch(run);
     }
 
     private void readLeaves(int from, int to, IndexReader reader, EntryBatch into) {
-        PageReader.Visitor visitor = (leaf, page) -> reader.leaf.readEntries(
-                page,
-                index.head.shapes,
-                places,
-                rows,
-                Math.max(from, leaf == 0 ? 0 : ends[leaf - 1]),
-                Math.min(to, ends[leaf]),
-                into);
-        int last = leafOf(to - 1);
-        for (int leaf = leafOf(from), end; leaf <= last; leaf = end) {
-            byte[] page = held[leaf];
-            end = leaf + 1;
-            if (page != null) {
-                visitor.visit(leaf, reader.open(page));
-            } else {
-                while (end <= last && held[end] == null) {
-                    end++;
-                }
-                reader.pages.read(index.head.pieces, addresses, leaf, end, visitor);
-            }
-        }
+        PackedEntries copies = new PackedEntries();
+        reader.pages.read(index.head.pieces, addresses, leafOf(from), leafOf(to - 1) + 1, (leaf, page) -> {
+            int first = Math.max(from, leaf == 0 ? held : ends[leaf - 1]);
+            int[] chosen = Arrays.copyOfRange(places, first, Math.min(to, ends[leaf]));
+            copies.clear();
+            Leaf.copyEntries(page, index.head.shapes, chosen, 0, chosen.length, copies);
+            copies.unpack(index.head.shapes, chosen, 0, chosen.length, rows, first, into);
+        });
     }
 
     private int leafOf(int match) {

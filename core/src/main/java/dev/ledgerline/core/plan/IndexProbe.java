@@ -83,9 +83,7 @@ final class IndexProbe implements Probe {
         if (matches == null) {
             return blocks().keep(candidates);
         }
-        RoaringBitmap passed = matches.listedRows();
-        passed.or(matches.takeUnlisted());
-        passed.and(candidates);
+        RoaringBitmap passed = matches.narrowTo(candidates);
         section.offerEntries(matches);
         return passed;
     }

@@ -15,7 +15,7 @@ final class SearchRoom implements Matches.Room {
     private static final int STEP_BYTES = 128 << 10;
 
     /** Beyond this a plan is large, and reading its leaves again costs little beside sending them. */
-    private static final int MOST_HELD_LEAF_BYTES = 1 << 20;
+    private static final int MOST_HELD_BYTES = 1 << 20;
 
     private final MemoryBudget budget;
 
@@ -23,14 +23,14 @@ final class SearchRoom implements Matches.Room {
     private @Nullable Reservation memory;
     private long usedBytes;
     private boolean refused;
-    private boolean holdsLeaves;
+    private boolean holdsEntries;
 
     SearchRoom(MemoryBudget budget) {
         this.budget = budget;
     }
 
     synchronized void holdLeaves() {
-        holdsLeaves = true;
+        holdsEntries = true;
     }
 
     @Override
@@ -42,8 +42,8 @@ final class SearchRoom implements Matches.Room {
     }
 
     @Override
-    public synchronized boolean tryHoldLeaf(int bytes) {
-        return holdsLeaves && usedBytes + bytes <= Math.min(MOST_HELD_LEAF_BYTES, mostBytes() / 2) && tryList(bytes);
+    public synchronized boolean tryHold(int bytes) {
+        return holdsEntries && usedBytes + bytes <= Math.min(MOST_HELD_BYTES, mostBytes() / 2) && tryList(bytes);
     }
 
     private long mostBytes() {

@@ -29,6 +29,13 @@ public interface RowMask {
         };
     }
 
+    /** Of rows in any order. Roaring's own way spends microseconds on each 65,536 rows, however few of them it gets. */
+    static RoaringBitmap bitmapOf(int[] rows, int from, int to) {
+        int[] ascending = Arrays.copyOfRange(rows, from, to);
+        Arrays.sort(ascending);
+        return RoaringBitmap.bitmapOf(ascending);
+    }
+
     int count();
 
     /** Takes the dead rows out of {@code rows}. */
@@ -39,7 +46,7 @@ public interface RowMask {
 
     /** Replaces each dead one among {@code rows[0, count)}, which are in no order, by {@link #STRUCK_OUT}. */
     default void strikeOut(int[] rows, int count) {
-        RoaringBitmap live = RoaringBitmap.bitmapOfUnordered(Arrays.copyOf(rows, count));
+        RoaringBitmap live = bitmapOf(rows, 0, count);
         removeFrom(live);
         for (int i = 0; i < count; i++) {
             rows[i] = live.contains(rows[i]) ? rows[i] : STRUCK_OUT;

@@ -34,6 +34,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -117,15 +118,15 @@ class IndexTreeTest {
         }
     }
 
-    private record Room(boolean holdsLeaves) implements Matches.Room {
+    private record Room(AtomicInteger bytesToHold) implements Matches.Room {
         @Override
         public boolean tryList(int bytes) {
             return true;
         }
 
         @Override
-        public boolean tryHoldLeaf(int bytes) {
-            return holdsLeaves;
+        public boolean tryHold(int bytes) {
+            return bytesToHold.addAndGet(-bytes) >= 0;
         }
     }
 
@@ -230,7 +231,7 @@ class IndexTreeTest {
                     assertThatThrownBy(() -> open().verify()).isInstanceOf(CorruptException.class);
                     if (!name.equals(names.get(0))) {
                         ColumnIndex index = open();
-                        assertThat(search(index, "k > -1e12", List.of(), true)).isNull();
+                        assertThat(search(index, "k > -1e12", List.of(), 0)).isNull();
                         assertThat(index.isDamaged()).isTrue();
                     }
                 }
@@ -244,7 +245,7 @@ class IndexTreeTest {
     void theRunSuppliesTheEntriesOfLeavesThatAreLostAfterTheSearch() {
         write(17_000, Paths.DATED, this::narrow);
         ColumnIndex index = build();
-        Matches matches = search(index, "k > -1e12", List.of(), false);
+        Matches matches = search(index, "k > -1e12", List.of(), 10_000);
 
         String piece = index.objectNames().get(1);
         replace(piece, Arrays.copyOf(home.read(piece), 200_000));
@@ -414,14 +415,16 @@ class IndexTreeTest {
         return reader.findLeaves(index, reader.searchRoot(index, filter(sql).sieve()), Long.MAX_VALUE);
     }
 
-    private Matches search(ColumnIndex index, String sql, List<PartitionTest> tests, boolean holdLeaves) {
+    private Matches search(ColumnIndex index, String sql, List<PartitionTest> tests, int bytesToHold) {
         Pages leaves = leaves(index, sql);
-        return leaves == null ? null : reader.search(index, leaves, tests, new Room(holdLeaves), () -> {});
+        return leaves == null
+                ? null
+                : reader.search(index, leaves, tests, new Room(new AtomicInteger(bytesToHold)), () -> {});
     }
 
     private Map<Integer, Entry> entries(ColumnIndex index, String sql, String partitionSql) {
         List<PartitionTest> tests = partitionSql == null ? List.of() : List.of(index.testFor(filter(partitionSql)));
-        Map<Integer, Entry> found = read(search(index, sql, tests, random.nextBoolean()));
+        Map<Integer, Entry> found = read(search(index, sql, tests, 1 << random.nextInt(24)));
         assertThat(index.isDamaged()).isFalse();
         return found;
     }
