@@ -12,6 +12,7 @@ import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
@@ -45,7 +46,10 @@ public final class Handles {
                     throw LedgerlineException.badRequest(
                             "Run " + run.id() + " names a slot that the log has not reached.");
                 }
-                storage.runs().open(run).verify();
+                storage.resources().cores().inTurn(Effort.costly(), () -> {
+                    storage.runs().open(run).verify();
+                    return run;
+                });
             }
             RunFit fit = new RunFit(state.definition());
             change.adds().forEach(run -> fit.checkStreams(storage.runs().open(run)));

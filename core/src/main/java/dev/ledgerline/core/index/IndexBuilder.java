@@ -5,10 +5,10 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Builds and stores the index of one run and column, on the caller's thread. */
 public final class IndexBuilder {
@@ -21,9 +21,6 @@ public final class IndexBuilder {
 
     /** With more, sorting misses the processor's caches too often. */
     private static final long MOST_SORTING_BYTES = 22 << 20;
-
-    /** A step is a chunk of records or a branch. */
-    private static final int STEPS_PER_SLICE = 32;
 
     private IndexBuilder() {}
 
@@ -55,6 +52,13 @@ public final class IndexBuilder {
      */
     public static ColumnIndex build(
             Run run, FacetStreams column, Store home, Reservation memory, Resources resources, Runnable betweenSlices) {
+        return resources
+                .cores()
+                .inTurn(Effort.costly(), () -> write(run, column, home, memory, resources, betweenSlices));
+    }
+
+    private static ColumnIndex write(
+            Run run, FacetStreams column, Store home, Reservation memory, Resources resources, Runnable betweenSlices) {
         String name = ColumnIndex.headName(run.ref().id(), column);
         long bytes = Math.max(leastBytes(run.rows()), Math.min(memory.bytes(), usefulBytes(run.rows())));
         byte[] head;
@@ -68,7 +72,7 @@ public final class IndexBuilder {
                             bytes - fixedBytes(run.rows()),
                             resources.disk(),
                             tree,
-                            nowAndThen(betweenSlices))
+                            betweenSlices)
                     .sort(source);
             head = IndexHead.write(run.ref(), column, source, tree, pieces);
             // Even a create that fails may land later.
@@ -84,14 +88,5 @@ public final class IndexBuilder {
             throw LedgerlineException.busy("Another process stored the index " + name + " and deleted it. Try again.");
         }
         return new ColumnIndex(run.ref(), column, home, winner);
-    }
-
-    private static Runnable nowAndThen(Runnable action) {
-        AtomicInteger steps = new AtomicInteger();
-        return () -> {
-            if (steps.getAndIncrement() % STEPS_PER_SLICE == 0) {
-                action.run();
-            }
-        };
     }
 }

@@ -10,6 +10,17 @@ public final class Effort {
     private final AtomicLong spentNanos = new AtomicLong();
     private volatile boolean isKnownCostly;
 
+    public static Effort costly() {
+        Effort effort = new Effort();
+        effort.markCostly();
+        return effort;
+    }
+
+    /** Whether it may still be a small plan that met cold code or a long tail. */
+    boolean isBorderline() {
+        return !isKnownCostly && spentNanos() < 3 * CHEAP_NANOS;
+    }
+
     public boolean isCostly() {
         return isKnownCostly || spentNanos() > CHEAP_NANOS;
     }

@@ -22,6 +22,8 @@ public final class Turns {
     /** A waiter counts as having come later by a quarter of what it has cost, up to this. */
     private static final long LONGEST_HANDICAP_NANOS = 20_000_000;
 
+    private static final int BORDERLINE_PART_OF_PATIENCE = 25;
+
     private static final ThreadLocal<@Nullable Stay> STAY = new ThreadLocal<>();
 
     private final int cores;
@@ -67,11 +69,10 @@ public final class Turns {
     static Effort effortFor(Cores.Priority priority) {
         Stay stay = STAY.get();
         boolean isUrgent = priority == Cores.Priority.URGENT;
-        Effort effort = stay != null && (isUrgent || stay.effort.isCostly()) ? stay.effort : new Effort();
-        if (!isUrgent) {
-            effort.markCostly();
+        if (stay != null && (isUrgent || stay.effort.isCostly())) {
+            return stay.effort;
         }
-        return effort;
+        return isUrgent ? new Effort() : Effort.costly();
     }
 
     /** Runs {@code job} once it has a turn. */
@@ -79,7 +80,7 @@ public final class Turns {
         try (Stay stay = new Stay(effort)) {
             if (effort.isCostly()) {
                 stay.pace();
-            } else if (cheapTurns.tryAcquire() || await(cheapTurns)) {
+            } else if (cheapTurns.tryAcquire() || await(cheapTurns, patience)) {
                 stay.turn = Turn.CHEAP;
             }
             return job.get();
@@ -115,12 +116,17 @@ public final class Turns {
         return waiting.size() + cheapTurns.getQueueLength();
     }
 
-    private boolean await(Semaphore signal) {
-        return Trace.get(Phase.PERMIT, () -> Platform.system().acquire(signal, patience));
+    private static boolean await(Semaphore signal, Duration longest) {
+        return Trace.get(Phase.PERMIT, () -> Platform.system().acquire(signal, longest));
     }
 
-    /** @param isHeld whether the caller has a turn, which it keeps unless another has a better claim */
-    private void takeCostlyTurn(Effort effort, boolean isHeld) {
+    /**
+     * Returns the length of the slice. Whoever waits in vain goes ahead, for as long as it has waited, so that work
+     * which never yields cannot starve it.
+     *
+     * @param isHeld whether the caller has a turn, which it keeps unless another has a better claim
+     */
+    private long takeCostlyTurn(Effort effort, boolean isHeld) {
         long handicapNanos = Math.min(LONGEST_HANDICAP_NANOS, effort.spentNanos() / 4);
         Waiter waiter = new Waiter(nanoClock.getAsLong() + handicapNanos, new Semaphore(0));
         synchronized (this) {
@@ -128,11 +134,14 @@ public final class Turns {
             waiting.add(waiter);
             admit();
         }
-        if (!waiter.admitted.tryAcquire() && !await(waiter.admitted)) {
-            synchronized (this) {
-                costlyRunning += waiting.remove(waiter) ? 1 : 0;
-            }
+        Duration longest = effort.isBorderline() ? patience.dividedBy(BORDERLINE_PART_OF_PATIENCE) : patience;
+        if (waiter.admitted.tryAcquire() || await(waiter.admitted, longest)) {
+            return SLICE_NANOS;
         }
+        synchronized (this) {
+            costlyRunning += waiting.remove(waiter) ? 1 : 0;
+        }
+        return longest.toNanos();
     }
 
     private synchronized void endCostlyTurn() {
@@ -154,7 +163,7 @@ public final class Turns {
         private final Effort effort;
         private final @Nullable Stay outer = STAY.get();
         private Turn turn = Turn.NONE;
-        private long sliceBeganNanos = nanoClock.getAsLong();
+        private long sliceEndNanos = nanoClock.getAsLong() + SLICE_NANOS;
         private long chargedCpuNanos = threadCpuNanos.getAsLong();
 
         Stay(Effort effort) {
@@ -165,9 +174,9 @@ public final class Turns {
 
         void pace() {
             long nowNanos = nanoClock.getAsLong();
-            boolean isSliceOver = nowNanos - sliceBeganNanos >= SLICE_NANOS;
+            boolean isSliceOver = nowNanos - sliceEndNanos >= 0;
             if (isSliceOver) {
-                sliceBeganNanos = nowNanos;
+                sliceEndNanos = nowNanos + SLICE_NANOS;
                 charge();
             }
             if (!effort.isCostly() || (turn == Turn.COSTLY && !isSliceOver)) {
@@ -178,9 +187,9 @@ public final class Turns {
                 leave();
             }
             if (isReserved) {
-                takeCostlyTurn(effort, turn == Turn.COSTLY);
+                long sliceNanos = takeCostlyTurn(effort, turn == Turn.COSTLY);
                 turn = Turn.COSTLY;
-                sliceBeganNanos = nanoClock.getAsLong();
+                sliceEndNanos = nanoClock.getAsLong() + sliceNanos;
             }
         }
 
