@@ -169,8 +169,12 @@ public final class Catalog {
         });
     }
 
-    /** It sorts before the name's records, so that a copy of the store in the order of names brings it first. */
     Store milestoneFolder(String name, Placement placement) {
+        return milestoneFolder(root, name, placement);
+    }
+
+    /** It sorts before the name's records, so that a copy of the store in the order of names brings it first. */
+    public static Store milestoneFolder(Store root, String name, Placement placement) {
         return root.under(FOLDER + name + "/0-reached" + (placement.isInPlace() ? "" : "-" + placement.incarnation()));
     }
 

@@ -18,29 +18,31 @@ import java.util.stream.Collectors;
 
 /** The objects that {@code synth} left. No object ever changes, so deleting all others undoes every run since. */
 public final class Inventory {
-    /** Coordinators thin roots whatever the retention, so those are kept whole. */
-    private record Contents(Set<String> names, Map<String, byte[]> roots) {}
+    /** Coordinators delete roots and markers whatever the retention, so those are kept whole. */
+    private record Contents(Set<String> names, Map<String, byte[]> whole) {}
 
     private static final String NAME = "_synth/inventory.json";
-    private static final String ROOTS = "checkpoints/";
+    private static final List<String> KEPT_WHOLE = List.of("checkpoints/", "terms/");
     private static final int NAMES_PER_DELETE = 500;
     private static final int DELETERS = 16;
 
     private final Store table;
     private final Store metadata;
+    private final Store milestones;
 
     public Inventory(Store root, String tableName) {
         Placement placement = Catalog.placementOf(root, tableName);
         this.table = placement.folder(root);
         this.metadata = placement.logFolder(root);
+        this.milestones = Catalog.milestoneFolder(root, tableName, placement);
     }
 
     void take() {
         List<String> names = names();
-        Map<String, byte[]> roots = names.stream()
-                .filter(name -> name.startsWith(ROOTS))
+        Map<String, byte[]> whole = names.stream()
+                .filter(name -> KEPT_WHOLE.stream().anyMatch(name::startsWith))
                 .collect(Collectors.toMap(name -> name, name -> Objects.requireNonNull(metadata.read(name))));
-        table.create(NAME, ByteBuffer.wrap(Json.toBytes(new Contents(Set.copyOf(names), roots))));
+        table.create(NAME, ByteBuffer.wrap(Json.toBytes(new Contents(Set.copyOf(names), whole))));
     }
 
     /** Returns how many objects it deleted. No coordinator may be running. If it is cut off, it can be repeated. */
@@ -50,11 +52,12 @@ public final class Inventory {
         Set<String> lost = new HashSet<>(left.names());
         present.forEach(lost::remove);
         for (String name : lost) {
-            if (!left.roots().containsKey(name)) {
+            if (!left.whole().containsKey(name)) {
                 throw LedgerlineException.badRequest(
                         name + " is gone from " + metadata.location() + ". Drop the table, and run `synth` again.");
             }
         }
+        milestones.delete(milestones.list("", "", Integer.MAX_VALUE));
         List<String> later =
                 present.stream().filter(name -> !left.names().contains(name)).toList();
         Threads.forEach(
@@ -63,7 +66,7 @@ public final class Inventory {
                 (later.size() + NAMES_PER_DELETE - 1) / NAMES_PER_DELETE,
                 batch -> metadata.delete(later.subList(
                         batch * NAMES_PER_DELETE, Math.min(later.size(), (batch + 1) * NAMES_PER_DELETE))));
-        lost.forEach(root -> metadata.create(root, ByteBuffer.wrap(left.roots().get(root))));
+        lost.forEach(root -> metadata.create(root, ByteBuffer.wrap(left.whole().get(root))));
         return later.size();
     }
 
