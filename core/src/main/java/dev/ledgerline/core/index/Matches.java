@@ -6,6 +6,7 @@ import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -117,6 +118,28 @@ public final class Matches {
     /** Keeps only the listed rows that are wanted, and takes those out of {@code wanted}. */
     public void takeFrom(RoaringBitmap wanted) {
         keep(wanted::checkedRemove);
+    }
+
+    /** Leaves each listed row only in the first of these that has it. */
+    public static void removeRepeats(List<Matches> ofOneRun) {
+        int listed = ofOneRun.stream().mapToInt(Matches::count).sum();
+        int[] seen = new int[Integer.highestOneBit(listed + 1) * 4];
+        ofOneRun.forEach(matches -> matches.keep(row -> addIfAbsent(row + 1, seen)));
+    }
+
+    /** An open hash table, in which zero is a free slot. */
+    private static boolean addIfAbsent(int value, int[] slots) {
+        int slot = (value * 0x9E3779B9) >>> (Integer.numberOfLeadingZeros(slots.length) + 1);
+        while (slots[slot] != 0 && slots[slot] != value) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        boolean absent = slots[slot] == 0;
+        slots[slot] = value;
+        return absent;
+    }
+
+    public boolean areAllListed() {
+        return unlisted == null;
     }
 
     /** Drops the listed rows that are dead. */

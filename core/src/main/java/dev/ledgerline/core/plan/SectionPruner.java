@@ -21,6 +21,11 @@ final class SectionPruner {
     /** A condition may have thousands of terms, so beyond this their leaves are found again when they are needed. */
     private static final int MOST_HELD_LEAVES = 1 << 14;
 
+    private static final int MOST_ROWS_OF_A_CHOICE = 1 << 15;
+
+    /** Each has a copy of the files without bounds, for which no room is asked. */
+    private static final int MOST_MATCHES = 8;
+
     /** What the attempts of one plan share. */
     record Plan(
             IdentityHashMap<Rule, PlanTerm> terms,
@@ -56,11 +61,10 @@ final class SectionPruner {
         if (probe == Probe.NOTHING) {
             return postponed ? null : new Found(runNumber, run, List.of(), new RoaringBitmap());
         }
-        Matches all =
-                probe instanceof IndexProbe alone && endRow - firstRow == run.rows() ? alone.search(run.rows()) : null;
+        List<Matches> all = endRow - firstRow == run.rows() ? searchAlone(probe) : null;
         if (all != null) {
-            all.removeDead(dead);
-            return new Found(runNumber, run, List.of(all), live(all.takeUnlisted(), dead));
+            all.forEach(matches -> matches.removeDead(dead));
+            return new Found(runNumber, run, all, live(all.get(0).takeUnlisted(), dead));
         }
         tooLarge = endRow - firstRow > Section.MOST_ROWS && probe.mostRows() > Section.MOST_ROWS;
         if (tooLarge) {
@@ -73,6 +77,31 @@ final class SectionPruner {
         RoaringBitmap rows = live(kept, dead);
         entries.forEach(matches -> matches.takeFrom(rows));
         return new Found(runNumber, run, entries, rows);
+    }
+
+    /** Answers one indexed term, or a choice of a few, without a bitmap. Null for any other rule. */
+    private @Nullable List<Matches> searchAlone(Probe probe) {
+        int rows = section.run().rows();
+        if (probe instanceof IndexProbe one) {
+            Matches matches = one.search(rows);
+            return matches == null ? null : List.of(matches);
+        }
+        if (!(probe instanceof Probe.AnyOf any)
+                || any.probes().size() > MOST_MATCHES
+                || !any.probes().stream().allMatch(IndexProbe.class::isInstance)
+                || any.mostRows() > MOST_ROWS_OF_A_CHOICE) {
+            return null;
+        }
+        List<Matches> all = new ArrayList<>();
+        for (Probe one : any.probes()) {
+            Matches matches = ((IndexProbe) one).search(rows);
+            if (matches == null || !matches.areAllListed()) {
+                return null;
+            }
+            all.add(matches);
+        }
+        Matches.removeRepeats(all);
+        return all;
     }
 
     private static RoaringBitmap live(RoaringBitmap rows, RowMask dead) {
@@ -207,7 +236,9 @@ final class SectionPruner {
 
     /** Those of these matches that are kept in the end need not be read from the run. */
     void offerEntries(Matches matches) {
-        entries.add(matches);
+        if (matches.count() > 0 && entries.size() < MOST_MATCHES) {
+            entries.add(matches);
+        }
     }
 
     /** Whether the run could have this index, and does not. If other plans are waiting for it, the attempt is void. */
