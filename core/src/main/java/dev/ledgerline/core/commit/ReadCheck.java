@@ -71,7 +71,9 @@ public final class ReadCheck {
     public static ReadCheck ofPlan(
             TableLog table, Planner planner, TableState head, long readVersion, Condition where, boolean serializable) {
         ReadCheck check = new ReadCheck(table, planner, readVersion, where, serializable);
-        check.select(table.storage().open(table.at(head, readVersion).files().forPlans()))
+        List<MaskedRun> files =
+                table.storage().open(table.at(head, readVersion).files().forPlans());
+        check.select(new KeySets(table.storage(), planner).narrow(files, where))
                 .forEach(found -> check.plan(found.run().ref(), found.rows()));
         return check;
     }
@@ -207,11 +209,11 @@ public final class ReadCheck {
     }
 
     private boolean mayMatch(List<RunRef> adds) {
-        return !select(storage.openWhole(adds)).isEmpty();
+        return !select(new KeySets(storage, planner).narrowAlone(storage.openWhole(adds), where))
+                .isEmpty();
     }
 
-    private List<Selection> select(List<MaskedRun> files) {
-        List<MaskedRun> narrowed = new KeySets(storage, planner).narrow(files, where);
+    private List<Selection> select(List<MaskedRun> narrowed) {
         List<RoaringBitmap> rows = planner.select(narrowed, where);
         return IntStream.range(0, rows.size())
                 .filter(i -> !rows.get(i).isEmpty())

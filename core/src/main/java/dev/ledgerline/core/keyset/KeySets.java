@@ -46,9 +46,18 @@ public record KeySets(Storage storage, Planner planner) {
 
     /** The same for a plan of {@code range}, beyond which it holds no rows. */
     public List<MaskedRun> narrow(List<MaskedRun> files, Condition condition, KeyRange range) {
+        return narrow(files, condition, range, true);
+    }
+
+    /** The same for a commit's new files. The sequencer may be the caller, so this never waits for another's join. */
+    public List<MaskedRun> narrowAlone(List<MaskedRun> files, Condition condition) {
+        return narrow(files, condition, KeyRange.ALL, false);
+    }
+
+    private List<MaskedRun> narrow(List<MaskedRun> files, Condition condition, KeyRange range, boolean isShared) {
         List<MaskedRun> kept = files;
         for (Condition.InKeySet term : condition.keySets()) {
-            kept = narrow(kept, term, range);
+            kept = narrow(kept, term, range, isShared);
         }
         return kept;
     }
@@ -63,9 +72,9 @@ public record KeySets(Storage storage, Planner planner) {
         return budget.reserve(Use.PLAN, "a plan by keys", Math.min(bytes, budget.shareBytes(Use.PLAN) / 3));
     }
 
-    private List<MaskedRun> narrow(List<MaskedRun> files, Condition.InKeySet term, KeyRange range) {
+    private List<MaskedRun> narrow(List<MaskedRun> files, Condition.InKeySet term, KeyRange range, boolean isShared) {
         Map<RunId, RoaringBitmap> matches =
-                open(term).rowsIn(files.stream().map(MaskedRun::run).toList(), term.column());
+                open(term).rowsIn(files.stream().map(MaskedRun::run).toList(), term.column(), isShared);
         List<MaskedRun> kept = new ArrayList<>();
         for (MaskedRun some : files) {
             Run run = some.run();

@@ -63,10 +63,12 @@ final class OpenKeySet {
     }
 
     /** The rows of each run, dead or alive, that may hold one of the values. Nobody may change them. */
-    Map<RunId, RoaringBitmap> rowsIn(List<Run> runs, SetColumn column) {
+    Map<RunId, RoaringBitmap> rowsIn(List<Run> runs, SetColumn column, boolean isShared) {
         Map<RunId, RoaringBitmap> rows = new ConcurrentHashMap<>();
         if (set.size() == 0) {
             runs.forEach(run -> rows.put(run.ref().id(), new RoaringBitmap()));
+        } else if (!isShared) {
+            join(runs, column, rows);
         } else if (!takeCached(runs, column, rows).isEmpty()) {
             StoreWaits.announce();
             joining.lock();
