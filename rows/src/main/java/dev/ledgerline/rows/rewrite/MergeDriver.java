@@ -14,13 +14,17 @@ import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.MergeClient;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.rows.data.TableFolder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -47,21 +51,28 @@ final class MergeDriver {
     private final TableClient table;
     private final RewriteOptions options;
     private final String tableId;
-    private final Store store;
+    private final FutureTask<Store> opening;
 
     MergeDriver(LedgerlineClient client, TableClient table, TableInfo info, RewriteOptions options) {
         this.client = client;
         this.table = table;
         this.options = options;
         tableId = info.id();
-        store = new TableFolder(info.location()).store();
+        // An S3 client takes half a second to load, in which the caller can read its source.
+        opening = new FutureTask<>(() -> new TableFolder(info.location()).store());
+        Platform.system().startAtOnce(opening);
+    }
+
+    private Store store() {
+        return Cores.await(opening);
     }
 
     /** @param where holds for every row that the work may touch */
     RewriteReport delete(String where, Work.Delete work) {
+        Store store = store();
         return repeat(() -> {
             TableInfo read = table.describe();
-            return complete(read, open(read, Work.DELETE, where, work), work, staging -> {});
+            return complete(store, read, open(read, Work.DELETE, where, work), work, staging -> {});
         });
     }
 
@@ -73,22 +84,28 @@ final class MergeDriver {
      * @param workOn makes the work, given the source's name in the store
      */
     RewriteReport upsert(Supplier<String> where, Path rows, Function<String, Work.Upsert> workOn) {
+        Store store = store();
         WriteNotes notes = new WriteNotes(store, Platform.system());
         return repeat(() -> {
             Work.Upsert work = workOn.apply(Staging.newSourceName());
             List<String> source = List.of(work.source());
-            List<String> noteNames = notes.write(tableId, source);
-            store.putFile(work.source(), rows);
+            List<String> noteNames = new ArrayList<>();
+            Runnable storeSource = () -> {
+                noteNames.addAll(notes.write(tableId, source));
+                store.putFile(work.source(), rows);
+            };
+            FutureTask<String> sendKeys = new FutureTask<>(where::get);
+            SideBySide.run(Platform.system(), List.of(storeSource, sendKeys));
             TableInfo read;
             MergeInfo opened;
             try {
                 read = table.describe();
-                opened = open(read, Work.UPSERT, where.get(), work);
+                opened = open(read, Work.UPSERT, Cores.await(sendKeys), work);
             } catch (LedgerlineException e) {
                 discard(source, () -> notes.withdraw(noteNames));
                 throw e;
             }
-            return complete(read, opened, work, staging -> {
+            return complete(store, read, opened, work, staging -> {
                 staging.announce(tableId, read.version(), source);
                 notes.withdraw(noteNames);
             });
@@ -98,7 +115,7 @@ final class MergeDriver {
     /** A merge that has opened unseen has no use for its source either, since nobody will commit it. */
     private void discard(List<String> source, Runnable afterwards) {
         try {
-            store.delete(source);
+            store().delete(source);
             afterwards.run();
         } catch (LedgerlineException e) {
             LOG.warn("The merge's source is left for vacuum to delete: {}", e.detail());
@@ -135,7 +152,8 @@ final class MergeDriver {
                 .withAuthor(options.author()));
     }
 
-    private RewriteReport complete(TableInfo read, MergeInfo opened, Work work, Consumer<Staging> prepare) {
+    private RewriteReport complete(
+            Store store, TableInfo read, MergeInfo opened, Work work, Consumer<Staging> prepare) {
         MergeClient merge = table.merge(opened.id());
         Staging staging = new Staging(store, opened.id());
         try {
@@ -166,7 +184,7 @@ final class MergeDriver {
     /** Vacuum takes the source of a command that was paused for a day before it had withdrawn its note. */
     private boolean hasLostSource(MergeInfo opened, Work work) {
         return work instanceof Work.Upsert upsert
-                && store.size(upsert.source()) < 0
+                && store().size(upsert.source()) < 0
                 && Sweep.isOpen(table, opened.id());
     }
 
@@ -184,7 +202,7 @@ final class MergeDriver {
     }
 
     private void completeTasks(TableInfo read, MergeInfo opened, Work work, Staging staging) {
-        for (List<Integer> missing = missingTasks(opened, staging);
+        for (List<Integer> missing = opened.missingTasks();
                 !missing.isEmpty();
                 missing = missingTasks(opened, staging)) {
             if (options.workersOnly()) {
@@ -240,7 +258,7 @@ final class MergeDriver {
             if (Sweep.isOpen(table, merge.id())) {
                 merge.abandon();
             }
-            Sweep.run(table, store);
+            Sweep.run(table, store());
         } catch (RuntimeException e) {
             LOG.warn("Could not clean up after the merge {}: {}", merge.id(), e.getMessage());
         }
