@@ -94,7 +94,7 @@ final class MergeKeys {
     }
 
     private void gather(Expression held, Expression given) {
-        Expression bare = held instanceof Cast cast && keepsEveryValue(cast) ? cast.child() : held;
+        Expression bare = withoutWidening(held);
         if (!given.references().subsetOf(source.outputSet())
                 || SubqueryExpression.hasSubquery(given)
                 || !Repeatable.isStep(valuesOf(given))
@@ -108,6 +108,10 @@ final class MergeKeys {
                 equalities.add(new Equality(column.name(), given));
             }
         }
+    }
+
+    private static Expression withoutWidening(Expression value) {
+        return value instanceof Cast cast && keepsEveryValue(cast) ? withoutWidening(cast.child()) : value;
     }
 
     private static boolean keepsEveryValue(Cast cast) {

@@ -47,6 +47,7 @@ class MergeKeysTest extends OnSpark {
                 "id FROM range(2, 9) LIMIT 1 | s.id = t.id" + UPDATE,
                 "2Y id | t.id = s.id AND t.v < 5" + UPDATE,
                 "'2' id | t.id = s.id" + UPDATE,
+                "explode(array(2.0, 1.5, NULL)) id | t.id = s.id" + UPDATE,
                 "'M' code | t.code = lower(s.code)" + UPDATE,
                 "explode(array(1, 2)) id, 'm' code | t.id = s.id AND t.code = s.code" + UPDATE,
                 "explode(array(2, 50)) id | t.id = s.id" + INSERT,
