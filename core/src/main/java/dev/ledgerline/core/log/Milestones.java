@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
  * can show that a copy of that folder lacks its last slots. Thread-safe.
  */
 public final class Milestones {
-    private static final Pattern NAME = Pattern.compile("(\\d{12})-(\\d{1,18})-([0-9a-f]{16})-([0-9a-f]{16})");
+    private static final Pattern NAME =
+            Pattern.compile("(\\d{12})-(\\d{1,18})-([0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{16})");
 
     /** People and tools may leave other things among them. */
     private static final int LISTED = 64;
@@ -24,8 +25,8 @@ public final class Milestones {
     private final Binding binding;
     private final AtomicLong recordedSlot = new AtomicLong(-1);
 
-    /** A confirmed slot, and the table's version after it. */
-    public record Milestone(long slot, Slot.Stamp stamp, long version) {
+    /** A confirmed slot, and the table's version and running digest after it. */
+    public record Milestone(long slot, Slot.Stamp stamp, long version, long digest) {
         public SlotId slotId() {
             return new SlotId(slot, stamp);
         }
@@ -69,7 +70,8 @@ public final class Milestones {
                 Ordinals.descending(milestone.slot()),
                 Long.toString(milestone.version()),
                 HexFormat.of().toHexDigits(milestone.stamp().term()),
-                HexFormat.of().toHexDigits(milestone.stamp().digest()));
+                HexFormat.of().toHexDigits(milestone.stamp().digest()),
+                HexFormat.of().toHexDigits(milestone.digest()));
     }
 
     private static Milestone parse(Matcher name) {
@@ -77,6 +79,7 @@ public final class Milestones {
                 Ordinals.parseDescending(name.group(1)),
                 new Slot.Stamp(
                         HexFormat.fromHexDigitsToLong(name.group(3)), HexFormat.fromHexDigitsToLong(name.group(4))),
-                Long.parseLong(name.group(2)));
+                Long.parseLong(name.group(2)),
+                HexFormat.fromHexDigitsToLong(name.group(5)));
     }
 }

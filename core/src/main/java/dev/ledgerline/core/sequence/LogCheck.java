@@ -12,6 +12,7 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -147,9 +148,17 @@ final class LogCheck {
     private void heedMilestone() {
         log.milestones()
                 .newest()
-                .map(Milestones.Milestone::slotId)
-                .filter(reached -> !log.holds(reached) && !log.isGone())
-                .ifPresent(this::require);
+                .filter(reached -> !log.holdsOrHasPassed(reached.slotId()) && !log.isGone() && !goesOnFrom(reached))
+                .ifPresent(reached -> require(reached.slotId()));
+    }
+
+    /** Whether the same history has got further. A slot that a root has passed may be damaged without stopping the table. */
+    private boolean goesOnFrom(Milestones.Milestone reached) {
+        if (!history.hasRootAfter(reached.slot() - 1)) {
+            return false;
+        }
+        TableState end = history.newest(List.of(), Set.of());
+        return end.slot() > reached.slot() && end.digestAt(reached.slot()).orElse(reached.digest()) == reached.digest();
     }
 
     /** Keeps processes that never saw {@code confirmed} from serving a log that lacks it. */
@@ -157,7 +166,8 @@ final class LogCheck {
         Slot.Stamp stamp = confirmed.stamp();
         if (stamp != null) {
             tryTo("record a milestone", () -> log.milestones()
-                    .record(new Milestones.Milestone(confirmed.slot(), stamp, confirmed.version())));
+                    .record(new Milestones.Milestone(
+                            confirmed.slot(), stamp, confirmed.version(), confirmed.digest())));
         }
     }
 

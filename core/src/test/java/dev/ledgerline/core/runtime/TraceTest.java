@@ -47,7 +47,7 @@ class TraceTest {
         try (Cores cores = Cores.pool(4)) {
             trace.work(() -> {
                 cores.forEach(
-                        Cores.Priority.URGENT,
+                        Cores.Priority.BULK,
                         4,
                         index -> Trace.run(index == 0 ? Phase.DISK : Phase.STORE, together::arriveAndAwaitAdvance));
             });

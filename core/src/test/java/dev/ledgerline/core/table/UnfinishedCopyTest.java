@@ -79,6 +79,22 @@ class UnfinishedCopyTest {
     }
 
     @Test
+    void theLossOfAMilestonesSlotBehindACheckpointStopsNothing() {
+        Node node = cluster.start();
+        node.append(1);
+        node.ledger.tidy();
+        node.append(5);
+        node.table().checkpoint(false);
+        long slot = node.table().log().log().milestones().newest().orElseThrow().slot();
+        List<String> lost =
+                List.of(cluster.logFolder() + node.table().log().log().nameOf(slot));
+        assertThat(cluster.objects("log/")).containsAll(lost);
+        cluster.store.objects().delete(lost);
+
+        cluster.start().append(1);
+    }
+
+    @Test
     void aRecoveryGoesOnAboveTheVersionsThatNeverArrived() {
         Node first = cluster.start("a");
         first.append(6);
