@@ -1,5 +1,7 @@
 package dev.ledgerline.core.run;
 
+import java.util.Arrays;
+
 /** Sequences of numbers, each stored as {@code (value - base) / step} in as few bits as the largest needs. */
 public final class BitPacking {
     /** A wider value could straddle nine bytes, so it takes a whole word and one load always suffices. */
@@ -7,11 +9,14 @@ public final class BitPacking {
 
     static final int HAS_STEP = 0x80;
 
+    private static final int POSITION_BITS = 6;
+    private static final int FEW = 1 << POSITION_BITS;
+
     private BitPacking() {}
 
     /** Writes {@code values[0, count)}, and returns the positions of the lowest and the highest. */
     public static Vector.Extremes write(long[] values, int count, ByteSink out) {
-        Vector.Extremes extremes = extremes(values, count);
+        Vector.Extremes extremes = count > 0 && count <= FEW ? extremesOfFew(values, count) : extremes(values, count);
         long base = count == 0 ? 0 : values[extremes.lowestRow()];
         long range = count == 0 ? 0 : values[extremes.highestRow()] - base;
         Step step = Step.common(values, count, base, range);
@@ -29,6 +34,26 @@ public final class BitPacking {
         }
         out.size += length;
         return extremes;
+    }
+
+    /** Among few values a new extreme is common, so this takes no branch: each value carries its position along. */
+    private static Vector.Extremes extremesOfFew(long[] values, int count) {
+        if (Arrays.equals(values, 0, count - 1, values, 1, count)) {
+            return new Vector.Extremes(0, 0);
+        }
+        long first = values[0];
+        long lowest = 0;
+        long highest = 0;
+        long usedBits = 0;
+        for (int i = 0; i < count; i++) {
+            long value = values[i];
+            usedBits |= value ^ value >> 63;
+            long key = (value - first) << POSITION_BITS | i;
+            lowest += (key - lowest) & (key - lowest) >> 63;
+            highest -= (highest - key) & (highest - key) >> 63;
+        }
+        boolean fits = Long.numberOfLeadingZeros(usedBits) > POSITION_BITS + 2;
+        return fits ? new Vector.Extremes((int) lowest & FEW - 1, (int) highest & FEW - 1) : extremes(values, count);
     }
 
     private static Vector.Extremes extremes(long[] values, int count) {

@@ -1,15 +1,10 @@
 package dev.ledgerline.core.run;
 
-/** Where one stream's blocks lie in a part, and their bounds. A block in which no row has a value is not stored. */
+/** Where one stream's blocks lie in a part without tiles, and their bounds. A block in which no row has a value is not stored. */
 record BlockDirectory(Bounds bounds, Extents blocks) implements Retained {
     @Override
     public long retainedBytes() {
         return bounds.retainedBytes() + blocks.retainedBytes();
-    }
-
-    void writeTo(int blockCount, VectorEncoder encoder, ByteSink out) {
-        bounds.writeTo(blockCount, encoder, out);
-        blocks.writeTo(blockCount, out);
     }
 
     static BlockDirectory readFrom(ByteSource in, Kind kind, int blockCount) {

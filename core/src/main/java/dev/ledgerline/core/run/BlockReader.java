@@ -1,5 +1,6 @@
 package dev.ledgerline.core.run;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes statistics. It holds only buffers, so one serves any number of runs. Not thread-safe. */
@@ -7,6 +8,7 @@ public final class BlockReader {
     private final SectionReader sections = new SectionReader(0);
     private final SectionReader highSections = new SectionReader(0);
     private final VectorDecoder decoder = new VectorDecoder();
+    private final TileReader tiles = new TileReader();
     private final Vector[] scratch = Kind.newVectors();
     private int[] targetRows = {};
 
@@ -29,14 +31,19 @@ public final class BlockReader {
             }
             return;
         }
-        ByteSource in = part.openBlock(stream, block, sections);
-        if (in == null) {
-            into.clear();
-            into.extendTo(to - from);
-            return;
-        }
         try {
-            decoder.read(in, part.blockRows(block), from, to, into);
+            if (part.footer.hasTiles() && part.footer.sectionOf(stream) >= 0) {
+                int first = part.blockFirstRow(block);
+                tiles.read(part, stream, first + from, first + to, into);
+                return;
+            }
+            ByteSource in = part.openBlock(stream, block, sections);
+            if (in == null) {
+                into.clear();
+                into.extendTo(to - from);
+            } else {
+                decoder.read(in, part.blockRows(block), from, to, into);
+            }
         } catch (MalformedException e) {
             throw part.object.corrupt(e);
         }
@@ -60,6 +67,9 @@ public final class BlockReader {
     public boolean mayOverlap(Part part, StreamId low, StreamId high, int block, long floor, long ceiling) {
         int rows = part.blockRows(block);
         try {
+            if (part.footer.hasTiles()) {
+                return tiles.mayOverlap(part, low, high, block, floor, ceiling);
+            }
             PackedNumbers lows = allPresent(part.openBlock(low, block, sections), rows);
             PackedNumbers highs = lows == null ? null : allPresent(part.openBlock(high, block, highSections), rows);
             return lows == null || highs == null || PackedNumbers.mayOverlap(lows, highs, rows, floor, ceiling);
@@ -68,7 +78,7 @@ public final class BlockReader {
         }
     }
 
-    private static @Nullable PackedNumbers allPresent(@Nullable ByteSource in, int rows) {
+    static @Nullable PackedNumbers allPresent(@Nullable ByteSource in, int rows) {
         return in == null || in.readByte() != VectorEncoder.ALL_PRESENT ? null : PackedNumbers.readFrom(in, rows);
     }
 
@@ -82,28 +92,53 @@ public final class BlockReader {
             entries.seek(rows[i]);
             targetRows[i] = into.addEntry(entries);
         }
-        for (BlockSlice slice : BlockSlice.cut(run, rows, from, to)) {
-            StagedBlock staged = run.staging == null ? null : run.staging.forRead(slice, rows);
-            if (staged != null && staged.copy(slice, rows, targetRows, into)) {
-                continue;
-            }
-            for (StreamId stream : slice.part().committedStreams()) {
-                Vector vector = into.vector(stream);
-                vector.extendTo(into.rows());
-                copy(slice, stream, rows, targetRows, vector);
+        List<StreamId> streams = run.streams().stream()
+                .filter(stream -> !stream.equals(StreamId.SUSPECTS))
+                .toList();
+        streams.forEach(stream -> into.vector(stream).extendTo(into.rows()));
+        readBands(run, BlockSlice.cut(run, rows, from, to), Band.over(into, streams), rows, targetRows, into);
+    }
+
+    /** {@link #gather} for several bands, whose vectors are those of {@code into}. */
+    void readBands(Run run, List<BlockSlice> slices, List<Band> bands, int[] rows, int[] targets, RowBatch into) {
+        int streams = bands.stream().mapToInt(band -> band.codes.length).sum();
+        for (BlockSlice slice : slices) {
+            Footer footer = slice.part().footer;
+            // Staging decodes every stream.
+            boolean mayStage = !footer.hasTiles() && 2 * streams >= footer.streamCodes().length;
+            StagedBlock staged = mayStage && run.staging != null ? run.staging.forRead(slice, rows) : null;
+            if (staged == null || !staged.copy(slice, rows, targets, into)) {
+                bands.forEach(band -> gather(slice, band, rows, targets, Long.MAX_VALUE));
             }
         }
     }
 
-    /** All of the slice's block, valid until this reader's next use. */
-    Vector decode(BlockSlice slice, StreamId stream) {
-        Vector decoded = scratch[stream.kind().code()];
-        read(slice.part(), stream, slice.block(), decoded);
-        return decoded;
+    /**
+     * For each i of the slice, copies the run's row {@code rows[i]} to the row {@code targets[i]} of the band's vectors,
+     * which exists and is missing. Gives up, and returns false, once they hold more than {@code mostTextBytes}.
+     */
+    boolean gather(BlockSlice slice, Band band, int[] rows, int[] targets, long mostTextBytes) {
+        if (slice.part().footer.hasTiles()) {
+            try {
+                return tiles.gather(slice, band, rows, targets, mostTextBytes);
+            } catch (MalformedException e) {
+                throw slice.part().object.corrupt(e);
+            }
+        }
+        for (int i = 0; i < band.codes.length; i++) {
+            copy(slice, band.streams.get(i), rows, targets, band.vectors[i]);
+            if (band.textBytes() > mostTextBytes) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    /** For each i of the slice, copies the run's row {@code rows[i]} to the existing row {@code targets[i]}. */
-    void copy(BlockSlice slice, StreamId stream, int[] rows, int[] targets, Vector into) {
+    TileReader tiles() {
+        return tiles;
+    }
+
+    private void copy(BlockSlice slice, StreamId stream, int[] rows, int[] targets, Vector into) {
         Vector decoded = scratch[stream.kind().code()];
         int first = rows[slice.from()];
         int start = slice.part().blockFirstRow(slice.block());

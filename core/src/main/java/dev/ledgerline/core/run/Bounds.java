@@ -1,6 +1,7 @@
 package dev.ledgerline.core.run;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One stream's lowest and highest value in each zone: each part of a run, or each block of a part. They are exact,
@@ -29,7 +30,7 @@ public final class Bounds implements Retained {
         Bounds bounds = empty(values.kind(), 1);
         int count = values.listPresent(null, 0, values.size, rows);
         if (count > 0) {
-            bounds.set(0, values, values.extremes(rows, count), count == values.size);
+            bounds.widen(0, values, values.extremes(rows, count), count == values.size);
         }
         return bounds;
     }
@@ -63,10 +64,16 @@ public final class Bounds implements Retained {
         highest.extendTo(zones);
     }
 
-    /** Sets a zone in which some row has a value. */
-    void set(int zone, Vector values, Vector.Extremes extremes, boolean isComplete) {
-        lowest.copy(zone, values, extremes.lowestRow());
-        highest.copy(zone, values, extremes.highestRow());
+    /** Makes a zone cover some more values, if there are any. */
+    void widen(int zone, Vector values, Vector.@Nullable Extremes extremes, boolean isComplete) {
+        if (extremes != null) {
+            if (!lowest.isPresent(zone) || lowest.compare(zone, values, extremes.lowestRow()) > 0) {
+                lowest.copy(zone, values, extremes.lowestRow());
+            }
+            if (!highest.isPresent(zone) || highest.compare(zone, values, extremes.highestRow()) < 0) {
+                highest.copy(zone, values, extremes.highestRow());
+            }
+        }
         complete.set(zone, isComplete);
     }
 

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.run;
 
+import java.util.Arrays;
+
 /** Writes byte strings as a list, or as a list of the distinct ones and an id for each. Not thread-safe. */
 final class BytesEncoder {
     /** Stands where the number of distinct values would. */
@@ -8,16 +10,20 @@ final class BytesEncoder {
     // If half of a block's values are repeats, about 16 of the first 256 are.
     private static final int SAMPLE_VALUES = 256;
     private static final int SAMPLE_REPEATS = 4;
-    private static final int SLICE_BITS = 12;
+    /** If half of a tile's values are repeats, there is nearly always one among so many. */
+    private static final int TILE_SAMPLE_VALUES = 16;
 
-    private final ValueDictionary dictionary = new ValueDictionary();
+    /** Sparse, because a collision costs a mispredicted branch. */
+    private static final int SLOTS_PER_VALUE = 4;
+
     private final LongScratch ids = new LongScratch();
     private final LongScratch lengths = new LongScratch();
+    private final PackedLetters letters = new PackedLetters();
     private final ByteSink text = new ByteSink(0);
     private int[] firstRows = {};
 
-    /** By a hash of its start. Never cleared, since an entry is only a guess that is checked. */
-    private int[] positionOfSlice = {};
+    /** Open addressing: an id plus one, or zero where free. */
+    private int[] slots = {};
 
     private int[] listedRows = {};
     private int listedCount;
@@ -25,10 +31,11 @@ final class BytesEncoder {
 
     void write(BytesVector values, int[] rows, int count, ByteSink out) {
         long[] valueIds = ids.of(count);
-        boolean usesDictionary = numberValues(values, rows, count, valueIds);
+        int distinct = numberValues(values, rows, count, valueIds);
+        boolean usesDictionary = distinct != NO_DICTIONARY;
         listedRows = usesDictionary ? firstRows : rows;
-        listedCount = usesDictionary ? dictionary.values().size : count;
-        out.writeVarint(usesDictionary ? listedCount : NO_DICTIONARY);
+        listedCount = usesDictionary ? distinct : count;
+        out.writeVarint(distinct);
         writeList(values, listedRows, listedCount, out);
         if (usesDictionary) {
             BitPacking.write(valueIds, count, out);
@@ -40,42 +47,55 @@ final class BytesEncoder {
         return values.extremes(listedRows, listedCount, sharedBytes);
     }
 
-    /** Gives up once more than half of the values are distinct, or the first few suggest that they are. */
-    private boolean numberValues(BytesVector values, int[] rows, int count, long[] valueIds) {
-        dictionary.clear();
-        if (count >= SAMPLE_VALUES && positionOfSlice.length == 0) {
-            positionOfSlice = new int[1 << SLICE_BITS];
+    /** Counts the distinct values. Gives up once more than half are, or the first few suggest that they are. */
+    private int numberValues(BytesVector values, int[] rows, int count, long[] valueIds) {
+        int slotCount = Integer.highestOneBit(count) * SLOTS_PER_VALUE;
+        if (slots.length < slotCount) {
+            slots = new int[slotCount];
         }
+        Arrays.fill(slots, 0, slotCount, 0);
         if (firstRows.length < count / 2) {
             firstRows = new int[count / 2];
         }
         int distinct = 0;
         for (int i = 0; i < count; i++) {
-            int id = count < SAMPLE_VALUES
-                    ? dictionary.idOf(values.data, values.starts[rows[i]], values.lengths[rows[i]])
-                    : idOf(values, rows, i, valueIds);
-            if (id == distinct) {
-                if (id == count / 2 || (id == SAMPLE_VALUES && i < SAMPLE_VALUES + SAMPLE_REPEATS)) {
-                    return false;
+            int slot = slotOf(values, rows[i], slotCount - 1);
+            if (slots[slot] == 0) {
+                if (distinct == count / 2
+                        || (distinct == TILE_SAMPLE_VALUES && i == distinct && count <= Layout.TILE_ROWS)
+                        || (distinct == SAMPLE_VALUES && i < SAMPLE_VALUES + SAMPLE_REPEATS)) {
+                    return NO_DICTIONARY;
                 }
                 firstRows[distinct++] = rows[i];
+                slots[slot] = distinct;
             }
-            valueIds[i] = id;
+            valueIds[i] = slots[slot] - 1;
         }
-        return true;
+        return distinct;
     }
 
-    /** Values that were decoded from a dictionary share slices, and one that was seen need not be hashed again. */
-    private int idOf(BytesVector values, int[] rows, int position, long[] valueIds) {
-        int start = values.starts[rows[position]];
-        int length = values.lengths[rows[position]];
-        int slot = (start * 0x9E3779B9) >>> (Integer.SIZE - SLICE_BITS);
-        int earlier = positionOfSlice[slot];
-        if (earlier < position && values.starts[rows[earlier]] == start && values.lengths[rows[earlier]] == length) {
-            return (int) valueIds[earlier];
+    private int slotOf(BytesVector values, int row, int mask) {
+        byte[] data = values.data;
+        int start = values.starts[row];
+        int length = values.lengths[row];
+        int slot = hash(data, start, length) & mask;
+        for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+            int other = firstRows[slots[slot] - 1];
+            if (values.lengths[other] == length && ShortBytes.equal(data, values.starts[other], data, start, length)) {
+                break;
+            }
         }
-        positionOfSlice[slot] = position;
-        return dictionary.idOf(values.data, start, length);
+        return slot;
+    }
+
+    /** Values that repeat are mostly short, and those take one multiplication. */
+    private static int hash(byte[] data, int start, int length) {
+        if (length > 2 * Long.BYTES) {
+            return (int) Hashes.of(data, start, length);
+        }
+        long last = length > Long.BYTES ? LittleEndian.getLong(data, start + length - Long.BYTES) : 0;
+        long mixed = ShortBytes.firstWord(data, start, length) ^ Long.rotateLeft(last, 29);
+        return (int) ((mixed ^ mixed >>> Integer.SIZE) * 0x9E3779B97F4A7C15L >>> 40);
     }
 
     private void writeList(BytesVector values, int[] rows, int count, ByteSink out) {
@@ -92,6 +112,6 @@ final class BytesEncoder {
         out.writeVarint(shared);
         out.write(values.data, values.starts[rows[0]], shared);
         BitPacking.write(rests, count, out);
-        Compression.write(text.bytes, text.size, out);
+        Compression.write(text.bytes, text.size, letters, out);
     }
 }

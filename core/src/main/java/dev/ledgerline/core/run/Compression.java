@@ -12,16 +12,23 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 
 /**
- * Text in chunks, each compressed by zstd if that saves enough.
+ * Text in chunks, each compressed by zstd or as {@link PackedLetters} if that saves enough.
  *
  * <p>zstd gets direct buffers, because its array calls lock out the collector and can end in {@code
  * OutOfMemoryError}. The process shares a few contexts, which bounds native memory however many threads call.
  */
 final class Compression {
     private static final int CHUNK_BYTES = 128 << 10;
-    private static final int SHORTEST_WORTH_TRYING = 1024;
+
+    /** A call of zstd takes microseconds, which a tile of usual identifiers does not repay. */
+    private static final int SHORTEST_FOR_ZSTD = 2560;
+
+    private static final int SHORTEST_FOR_LETTERS = 64;
     private static final int LEVEL = 1;
     private static final int STORED = 0;
+
+    /** Stands where the length of a zstd frame would, which is never so short. */
+    private static final int LETTERS = 1;
 
     /** Each keeps about 1 MiB outside the heap for good, so a small process has few, whatever its cores. */
     private static final int MOST_CONTEXTS =
@@ -38,25 +45,33 @@ final class Compression {
 
     private Compression() {}
 
-    static void write(byte[] text, int length, ByteSink out) {
+    static void write(byte[] text, int length, PackedLetters letters, ByteSink out) {
         for (int at = 0; at < length; at += CHUNK_BYTES) {
             int chunk = Math.min(CHUNK_BYTES, length - at);
-            if (chunk < SHORTEST_WORTH_TRYING || !compress(text, at, chunk, out)) {
+            if (chunk >= SHORTEST_FOR_ZSTD && compress(text, at, chunk, out)) {
+                continue;
+            }
+            if (chunk >= SHORTEST_FOR_LETTERS && letters.measure(text, at, chunk) <= chunk - chunk / 8) {
+                out.writeVarint(LETTERS);
+                letters.write(text, at, chunk, out);
+            } else {
                 out.writeVarint(STORED);
                 out.write(text, at, chunk);
             }
         }
     }
 
-    /** Fills {@code into[offset, offset + length)}. */
-    static void read(ByteSource in, byte[] into, int offset, int length) {
+    /** Passes a text of {@code length}, and fills at least {@code into[from, to)}. The array has a word to spare. */
+    static void read(ByteSource in, int length, int from, int to, byte[] into) {
         for (int at = 0; at < length; at += CHUNK_BYTES) {
             int chunk = Math.min(CHUNK_BYTES, length - at);
+            int first = Math.min(chunk, Math.max(0, from - at));
+            int end = Math.min(chunk, Math.max(0, to - at));
             int storedBytes = in.readCount(chunk);
-            if (storedBytes == STORED) {
-                System.arraycopy(in.bytes, in.skip(chunk), into, offset + at, chunk);
-            } else {
-                decompress(in, storedBytes, into, offset + at, chunk);
+            switch (storedBytes) {
+                case STORED -> System.arraycopy(in.bytes, in.skip(chunk) + first, into, at + first, end - first);
+                case LETTERS -> PackedLetters.read(in, chunk, first, end, into, at);
+                default -> decompress(in, storedBytes, into, at, chunk);
             }
         }
     }

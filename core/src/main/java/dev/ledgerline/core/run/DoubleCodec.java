@@ -12,6 +12,7 @@ final class DoubleCodec {
     private static final double[] POWERS = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10};
     private static final int UNSCALED = 0xFF;
     private static final int SAMPLES = 32;
+    private static final int TILE_SAMPLES = 12;
     private static final int EXCEPTION_BYTES = Integer.BYTES + Long.BYTES;
     /** With more exceptions than this allows, the plain bits are about as short. */
     private static final int VALUES_PER_EXCEPTION = 4;
@@ -74,7 +75,7 @@ final class DoubleCodec {
 
     private static int sampleDigits(double[] values, int[] rows, int count) {
         int most = 0;
-        for (int i = 0; i < count; i += 1 + count / SAMPLES) {
+        for (int i = 0; i < count; i += 1 + count / (count <= Layout.TILE_ROWS ? TILE_SAMPLES : SAMPLES)) {
             int digits = most;
             while (digits < POWERS.length && !survives(values[rows[i]], POWERS[digits])) {
                 digits++;
@@ -94,6 +95,12 @@ final class DoubleCodec {
 
     private static boolean restores(long scaled, double power, double value) {
         return Double.doubleToRawLongBits(scaled / power) == Double.doubleToRawLongBits(value);
+    }
+
+    /** Like {@link #readBits}, for the ascending {@code positions[0, wanted)}. The array has room for their span. */
+    static void pickBits(ByteSource in, int count, int[] positions, int wanted, long[] into) {
+        readBits(in, count, positions[0], positions[wanted - 1] + 1, into);
+        LongScratch.keep(into, positions, wanted);
     }
 
     /** Passes {@code count} values, and puts the bits of those in {@code [from, to)} at the front of {@code into}. */

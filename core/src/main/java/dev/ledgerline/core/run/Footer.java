@@ -10,11 +10,13 @@ import java.util.List;
  *
  * <p>A part's zones are its blocks, its key zones are its segments, and its leading sections index the entries. A
  * manifest's zones and key zones are the parts, and its leading sections are the parts' footers. In both, one section
- * for each stream follows the leading ones.
+ * for each stream follows the leading ones. A part also lists its strips of tiles.
  */
 final class Footer implements Retained {
     /** Footer length, magic number and checksum. */
     static final int TRAILER_BYTES = 12;
+
+    private static final int LAST_VERSION_WITHOUT_TILES = 2;
 
     /** Each zone's first row, and then the number of rows. */
     private final int[] zoneStarts;
@@ -24,6 +26,7 @@ final class Footer implements Retained {
     private final int[] streamCodes;
     private final Extents sections;
     private final int leadingSections;
+    private final Strips strips;
 
     /** Whose footer it is. Every format version starts this way. */
     record Identity(int version, RunId run, int part) {
@@ -42,11 +45,18 @@ final class Footer implements Retained {
     }
 
     Footer(int[] zoneStarts, KeyZones keys, int[] streamCodes, Extents sections, int leadingSections) {
-        this(Layout.VERSION, zoneStarts, keys, streamCodes, sections, leadingSections);
+        this(Layout.VERSION, zoneStarts, keys, streamCodes, sections, leadingSections, Strips.NONE);
     }
 
-    private Footer(
-            int version, int[] zoneStarts, KeyZones keys, int[] streamCodes, Extents sections, int leadingSections) {
+    Footer(
+            int version,
+            int[] zoneStarts,
+            KeyZones keys,
+            int[] streamCodes,
+            Extents sections,
+            int leadingSections,
+            Strips strips) {
+        this.strips = strips;
         this.version = version;
         this.zoneStarts = zoneStarts;
         this.keys = keys;
@@ -62,6 +72,15 @@ final class Footer implements Retained {
     /** Whether the writer marked suspect rows. If not, any row may be one. */
     boolean hasMarks() {
         return version > 1;
+    }
+
+    /** If not, each stream has a section for each block. */
+    boolean hasTiles() {
+        return version > LAST_VERSION_WITHOUT_TILES;
+    }
+
+    Strips strips() {
+        return strips;
     }
 
     boolean mayHaveSuspects() {
@@ -105,7 +124,8 @@ final class Footer implements Retained {
 
     /** Enough to read the entries. In a wide table, the rest is nearly all of it. */
     Footer withoutStreams() {
-        return new Footer(version, zoneStarts, keys, new int[0], sections.first(leadingSections), leadingSections);
+        return new Footer(
+                version, zoneStarts, keys, new int[0], sections.first(leadingSections), leadingSections, Strips.NONE);
     }
 
     int[] streamCodes() {
@@ -121,7 +141,11 @@ final class Footer implements Retained {
 
     @Override
     public long retainedBytes() {
-        return 96 + 4L * (zoneStarts.length + streamCodes.length) + keys.retainedBytes() + sections.retainedBytes();
+        return 96
+                + 4L * (zoneStarts.length + streamCodes.length)
+                + keys.retainedBytes()
+                + sections.retainedBytes()
+                + strips.retainedBytes();
     }
 
     void writeTo(VectorEncoder encoder, ByteSink out) {
@@ -129,6 +153,9 @@ final class Footer implements Retained {
         encoder.writeAll(keys.paths(), keys.paths().size, out);
         writeAscending(streamCodes, out);
         sections.writeTo(leadingSections + streamCodes.length, out);
+        if (hasTiles()) {
+            strips.writeTo(out);
+        }
     }
 
     static Footer readFrom(ByteSource in, int version, boolean isManifest) {
@@ -140,18 +167,19 @@ final class Footer implements Retained {
         KeyZones keys = KeyZones.readFrom(in, keyZones);
         int[] streamCodes = readAscending(in, in.remaining(), Integer.MAX_VALUE);
         int leading = isManifest ? zones : PartSections.leading(keyZones);
-        return new Footer(
-                version, zoneStarts, keys, streamCodes, Extents.readFrom(in, leading + streamCodes.length), leading);
+        Extents sections = Extents.readFrom(in, leading + streamCodes.length);
+        Strips strips = version > LAST_VERSION_WITHOUT_TILES ? Strips.readFrom(in) : Strips.NONE;
+        return new Footer(version, zoneStarts, keys, streamCodes, sections, leading, strips);
     }
 
-    private static void writeAscending(int[] numbers, ByteSink out) {
+    static void writeAscending(int[] numbers, ByteSink out) {
         out.writeVarint(numbers.length);
         for (int i = 0; i < numbers.length; i++) {
             out.writeVarint(i == 0 ? numbers[0] : numbers[i] - numbers[i - 1]);
         }
     }
 
-    private static int[] readAscending(ByteSource in, int mostNumbers, int longestStep) {
+    static int[] readAscending(ByteSource in, int mostNumbers, int longestStep) {
         int[] numbers = new int[in.readCount(Math.min(mostNumbers, in.remaining()))];
         for (int i = 0; i < numbers.length; i++) {
             numbers[i] = (i == 0 ? 0 : numbers[i - 1]) + in.readCount(longestStep);

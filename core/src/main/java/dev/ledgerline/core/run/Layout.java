@@ -6,8 +6,8 @@ import java.util.zip.CRC32C;
 
 /** The constants of the stored format, and its checksum. */
 final class Layout {
-    /** From 2 on, parts and manifests have {@link StreamId#SUSPECTS} wherever a row is suspect. */
-    static final int VERSION = 2;
+    /** From 2 on, parts and manifests have {@link StreamId#SUSPECTS} wherever a row is suspect. From 3 on, parts have tiles. */
+    static final int VERSION = 3;
 
     /** "LLRN" as it lies in an object. */
     static final int MAGIC = 0x4E524C4C;
@@ -16,6 +16,8 @@ final class Layout {
     static final int SEGMENT_ROWS = 4096;
     static final int SEGMENT_PAGES = SEGMENT_ROWS / PAGE_ROWS;
     static final int BLOCK_ROWS = 4096;
+    static final int TILE_ROWS = 64;
+    static final int BAND_COLUMNS = 4;
     static final int PART_ROWS = 65_536;
     static final int MAX_PARTS = 1 << 20;
     static final int FLAG_BITS = 4;

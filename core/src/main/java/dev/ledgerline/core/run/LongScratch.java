@@ -11,4 +11,13 @@ final class LongScratch {
         }
         return array;
     }
+
+    /** Of values that begin with that of {@code positions[0]}, moves those of the ascending positions to the front. */
+    static void keep(long[] values, int[] positions, int count) {
+        if (positions[count - 1] - positions[0] >= count) {
+            for (int i = 0; i < count; i++) {
+                values[i] = values[positions[i] - positions[0]];
+            }
+        }
+    }
 }

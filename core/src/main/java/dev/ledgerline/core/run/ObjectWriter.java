@@ -78,7 +78,7 @@ final class ObjectWriter implements AutoCloseable {
     /** Writes the footer, and makes the object durable unless it may stay inline and is small enough. */
     Written finish(Footer footer, VectorEncoder encoder, boolean mayStayInline) {
         long offset = offset();
-        new Footer.Identity(Layout.VERSION, run, part).writeTo(buffer);
+        new Footer.Identity(footer.version(), run, part).writeTo(buffer);
         footer.writeTo(encoder, buffer);
         buffer.writeInt(buffer.size - sectionStart + Footer.TRAILER_BYTES);
         buffer.writeInt(Layout.MAGIC);

@@ -1,8 +1,12 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.store.Span;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,13 +84,27 @@ public final class Part {
         if (section < 0) {
             return Bounds.empty(stream.kind(), blockCount());
         }
-        // A lone block has no directory, which keeps small runs small.
-        return blockCount() > 1
-                ? directory(section, stream).bounds()
-                : section(section, in -> measure(in, stream.kind()));
+        if (blockCount() == 1) {
+            return remembered(section, () -> object.keep(section, () -> measure(stream)));
+        }
+        return footer.hasTiles()
+                ? section(section, in -> Bounds.readFrom(in, stream.kind(), blockCount()))
+                : directory(section, stream).bounds();
     }
 
-    /** A stream's block as stored, or null if none of its rows has a value. */
+    Strip strip(int band, int row) {
+        return footer.strips().at(this, band, row);
+    }
+
+    void forEachStrip(int band, int block, Consumer<Strip> visitor) {
+        for (int row = blockFirstRow(block); row < blockFirstRow(block) + blockRows(block); ) {
+            Strip strip = strip(band, row);
+            visitor.accept(strip);
+            row = strip.endRow();
+        }
+    }
+
+    /** In a part without tiles: a stream's block as stored, or null if none of its rows has a value. */
     @Nullable
     ByteSource openBlock(StreamId stream, int block, SectionReader reader) {
         int section = footer.sectionOf(stream);
@@ -101,7 +119,9 @@ public final class Part {
     /** Visits where a stream's block lies, if it is stored. */
     void visitBlock(StreamId stream, int block, Extents.Stretches visitor) {
         int section = footer.sectionOf(stream);
-        if (section >= 0) {
+        if (section >= 0 && footer.hasTiles()) {
+            forEachStrip(Band.numberOf(stream), block, strip -> strip.visit(visitor));
+        } else if (section >= 0) {
             blockExtents(section, stream).visit(blockCount() > 1 ? block : section, visitor);
         }
     }
@@ -112,14 +132,24 @@ public final class Part {
 
     /** Says that most of the part is about to be read. */
     void prefetch() {
-        object.prefetch(0, footer.sections().end());
+        long[] end = {footer.sections().end()};
+        // Without stored bounds, tiles come last.
+        if (blockCount() == 1 && object.cached() != null) {
+            streams()
+                    .forEach(stream ->
+                            visitBlock(stream, 0, (offset, length) -> end[0] = Math.max(end[0], offset + length)));
+        }
+        object.prefetch(0, end[0]);
     }
 
     /** Says that all of a stream's blocks are about to be read. */
     public void prefetch(StreamId stream) {
-        int section = footer.sectionOf(stream);
-        if (section >= 0 && blockCount() > 1) {
-            directory(section, stream).blocks().forEachStretch(blockCount(), object::prefetch);
+        if (object.cached() != null && blockCount() > 1) {
+            List<Span> spans = new ArrayList<>();
+            for (int block = 0; block < blockCount(); block++) {
+                visitBlock(stream, block, (offset, length) -> spans.add(new Span(offset, length)));
+            }
+            Span.joined(spans, 0).forEach(span -> object.prefetch(span.offset(), span.length()));
         }
     }
 
@@ -212,25 +242,29 @@ public final class Part {
         return section(section, in -> BlockDirectory.readFrom(in, stream.kind(), blockCount()));
     }
 
+    private <T extends Retained> T section(int number, Function<ByteSource, T> decoder) {
+        return remembered(number, () -> object.section(footer, number, decoder));
+    }
+
     /**
      * Remembers the last two sections, which readers ask for again for each block or key. Those repeats would also make
      * the cache take the directories of a passing merge for popular ones.
      */
     @SuppressWarnings("unchecked")
-    private <T extends Retained> T section(int number, Function<ByteSource, T> decoder) {
+    private <T extends Retained> T remembered(int number, Supplier<T> load) {
         Recent last = recent;
         if (last == null || last.section() != number) {
             Recent older = beforeRecent;
             beforeRecent = last;
-            last = older != null && older.section() == number
-                    ? older
-                    : new Recent(number, object.section(footer, number, decoder));
+            last = older != null && older.section() == number ? older : new Recent(number, load.get());
             recent = last;
         }
         return (T) last.value();
     }
 
-    private Bounds measure(ByteSource block, Kind kind) {
-        return Bounds.of(new VectorDecoder().readAll(block, kind, rows()), new int[rows()]);
+    private Bounds measure(StreamId stream) {
+        Vector values = stream.kind().newVector();
+        new BlockReader().read(this, stream, 0, values);
+        return Bounds.of(values, new int[rows()]);
     }
 }

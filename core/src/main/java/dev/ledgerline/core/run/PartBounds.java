@@ -45,11 +45,11 @@ final class PartBounds implements AutoCloseable {
     }
 
     /** Parts may come in any order. */
-    void add(int part, int blocks, Map<Integer, BlockDirectory> streams) {
+    void add(int part, int blocks, Map<Integer, Bounds> streams) {
         int zone = heldParts.size();
         heldParts.add(part);
-        streams.forEach((code, directory) ->
-                held.computeIfAbsent(code, absent -> empty(code, 0)).cover(zone, directory.bounds(), 0, blocks));
+        streams.forEach((code, bounds) ->
+                held.computeIfAbsent(code, absent -> empty(code, 0)).cover(zone, bounds, 0, blocks));
         if (heldParts.size() > 1) {
             long bytes = held.values().stream().mapToLong(Bounds::retainedBytes).sum();
             boolean fits =

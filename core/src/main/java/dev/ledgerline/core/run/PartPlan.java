@@ -65,17 +65,11 @@ final class PartPlan {
         return targetRows[slice.from()];
     }
 
-    /** Whether the slice can be a block of its own: it is long, and no row from elsewhere falls in between. */
-    boolean staysTogether(BlockSlice slice) {
+    /** Whether the slice's tiles can be copied: it is a whole, long block, and no row from elsewhere falls in between. */
+    boolean staysWhole(BlockSlice slice) {
         return slice.size() >= SHORTEST_KEPT_BLOCK
+                && slice.part().footer.hasTiles()
+                && slice.size() == slice.part().blockRows(slice.block())
                 && targetRows[slice.to() - 1] - firstTargetRow(slice) == slice.size() - 1;
-    }
-
-    /** Counts the slice's {@link #sourceRows} from the start of its block instead of its run. */
-    void countWithinBlock(BlockSlice slice) {
-        int first = slice.part().blockFirstRow(slice.block());
-        for (int i = slice.from(); i < slice.to(); i++) {
-            sourceRows[i] -= first;
-        }
     }
 }

@@ -1,12 +1,11 @@
 package dev.ledgerline.core.run;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one part: entries and blocks in any order, then the directories and the footer. Not thread-safe. */
+/** Writes one part: entries and tiles in any order, then the bounds and the footer. Not thread-safe. */
 final class PartWriter implements AutoCloseable {
     private final RunOutput run;
     private final int index;
@@ -14,7 +13,7 @@ final class PartWriter implements AutoCloseable {
     private final VectorEncoder encoder;
     private final EntryWriter entries;
     private final Extents sections = new Extents(0);
-    private final SortedMap<Integer, BlockDirectory> directories = new TreeMap<>();
+    private final TileWriter tiles;
 
     private int[] blockStarts = new int[2];
     private int blocks;
@@ -26,6 +25,7 @@ final class PartWriter implements AutoCloseable {
         this.out = out;
         this.encoder = encoder;
         this.entries = new EntryWriter(out, lastPath);
+        this.tiles = new TileWriter(out, encoder);
     }
 
     EntryWriter entries() {
@@ -60,31 +60,24 @@ final class PartWriter implements AutoCloseable {
         }
     }
 
-    /** Encodes a block, whose rows are at {@code order[from...]}, or at {@code from...} without an order. */
-    void writeBlock(StreamId stream, int block, Vector values, int @Nullable [] order, int from) {
-        int rows = blockStarts[block + 1] - blockStarts[block];
-        int present = encoder.select(values, order, from, from + rows);
-        if (present == 0) {
-            return;
+    /**
+     * Encodes the part's rows {@code [firstRow, endRow)}, which lie in blocks. Their values are at {@code order[from...]},
+     * or at {@code from...} without an order.
+     */
+    void writeBand(Band band, int firstRow, int endRow, int @Nullable [] order, int from) {
+        for (int block = 0; block < blocks; block++) {
+            int first = Math.max(firstRow, blockStarts[block]);
+            int count = Math.min(endRow, blockStarts[block + 1]) - first;
+            if (count > 0) {
+                TileWriter.Rows rows = new TileWriter.Rows(block, first == blockStarts[block], first, count);
+                tiles.write(band, rows, order, from + first - firstRow);
+            }
         }
-        if (values instanceof BytesVector strings) {
-            Limits.checkValues(strings, encoder.presentRows(), present);
-        }
-        BlockDirectory directory = directory(stream);
-        encoder.write(values, out.section());
-        directory.bounds().set(block, values, encoder.extremes(values), present == rows);
-        out.endSection(directory.blocks(), block);
     }
 
-    /** Takes over a block of another part as it is stored. */
-    void copyBlock(StreamId stream, int block, BlockSlice source, SectionReader reader) {
-        ByteSource stored = source.part().openBlock(stream, source.block(), reader);
-        if (stored != null) {
-            BlockDirectory directory = directory(stream);
-            directory.bounds().cover(block, source.part().bounds(stream), source.block(), source.block() + 1);
-            out.section().write(stored.bytes, stored.position, stored.remaining());
-            out.endSection(directory.blocks(), block);
-        }
+    /** Takes over a band of a whole block of another part, as it is stored. */
+    void copyBand(List<StreamId> streams, int block, BlockSlice source, TileReader reader) {
+        tiles.copy(streams, block, blockStarts[block], source, reader);
     }
 
     /** @param isLast whether the run ends here; a first part that is also the last may stay inline */
@@ -92,35 +85,26 @@ final class PartWriter implements AutoCloseable {
         KeyZones keys = endEntries();
         addBlocksUpTo(entries.rows());
         int leading = PartSections.leading(keys.zones());
-        int[] codes = new int[directories.size()];
+        int[] codes = new int[tiles.bounds().size()];
         int stream = 0;
-        for (Map.Entry<Integer, BlockDirectory> entry : directories.entrySet()) {
-            codes[stream] = entry.getKey();
-            writeDirectory(entry.getValue(), leading + stream++);
+        for (Map.Entry<Integer, Bounds> entry : tiles.bounds().entrySet()) {
+            entry.getValue().extendTo(blocks);
+            // A lone block's bounds are not stored, which keeps small runs small.
+            if (blocks > 1) {
+                entry.getValue().writeTo(blocks, encoder, out.section());
+                out.endSection(sections, leading + stream);
+            }
+            codes[stream++] = entry.getKey();
         }
-        Footer footer = new Footer(Arrays.copyOf(blockStarts, blocks + 1), keys, codes, sections, leading);
+        Footer footer = new Footer(
+                Layout.VERSION, Arrays.copyOf(blockStarts, blocks + 1), keys, codes, sections, leading, tiles.strips());
         boolean isOnly = isLast && index == 0;
         ObjectWriter.Written written = out.finish(footer, encoder, isOnly);
-        run.add(index, footer, written, isOnly ? Map.of() : directories);
+        run.add(index, footer, written, isOnly ? Map.of() : tiles.bounds());
     }
 
     @Override
     public void close() {
         out.close();
-    }
-
-    private void writeDirectory(BlockDirectory directory, int section) {
-        if (blocks == 1) {
-            sections.set(
-                    section, directory.blocks().offset(0), directory.blocks().length(0));
-        } else {
-            directory.writeTo(blocks, encoder, out.section());
-            out.endSection(sections, section);
-        }
-    }
-
-    private BlockDirectory directory(StreamId stream) {
-        return directories.computeIfAbsent(
-                stream.code(), code -> new BlockDirectory(Bounds.empty(stream.kind(), blocks), new Extents(blocks)));
     }
 }

@@ -5,6 +5,9 @@ import dev.ledgerline.core.keys.KeyObjects;
 import dev.ledgerline.core.keys.RunKeys;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -102,14 +105,19 @@ public final class RunDump {
         paths(part.segments());
         lines.accept("  segments: " + part.segments().zones() + ", blocks: " + part.blockCount()
                 + ", distinct partition values: " + part.partitionDictionary().size);
-        SectionReader reader = new SectionReader(0);
-        for (StreamId stream : part.streams()) {
-            long bytes = 0;
-            for (int block = 0; block < part.blockCount(); block++) {
-                ByteSource stored = part.openBlock(stream, block, reader);
-                bytes += stored == null ? 0 : stored.remaining();
+        BlockReader reader = new BlockReader();
+        for (List<StreamId> band : Band.divide(part.streams())) {
+            Map<Long, Long> lengths = new HashMap<>();
+            for (StreamId stream : band) {
+                Vector values = stream.kind().newVector();
+                for (int block = 0; block < part.blockCount(); block++) {
+                    reader.read(part, stream, block, values);
+                    part.visitBlock(stream, block, lengths::put);
+                }
+                lines.accept("  " + stream + ": " + show(part.bounds(stream)));
             }
-            lines.accept("  " + stream + ": " + bytes + " bytes, " + show(part.bounds(stream)));
+            lines.accept("  band " + Band.numberOf(band.get(0)) + ": "
+                    + lengths.values().stream().mapToLong(Long::longValue).sum() + " bytes");
         }
     }
 

@@ -62,7 +62,7 @@ final class RunOutput implements AutoCloseable {
         return new PartWriter(this, index, out, lastPath, encoder);
     }
 
-    synchronized void add(int part, Footer footer, ObjectWriter.Written written, Map<Integer, BlockDirectory> streams) {
+    synchronized void add(int part, Footer footer, ObjectWriter.Written written, Map<Integer, Bounds> streams) {
         rows += footer.rows();
         bytes += written.bytes();
         Limits.checkRun(rows, part + 1);

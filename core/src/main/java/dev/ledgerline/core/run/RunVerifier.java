@@ -3,6 +3,7 @@ package dev.ledgerline.core.run;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Reads a whole run back from the store. It keeps what it needs itself, since its run must bypass the cache. */
 final class RunVerifier {
@@ -44,11 +45,23 @@ final class RunVerifier {
                 sections.open(part.object, leading.offset(section), leading.length(section));
             }
         }
-        for (StreamId stream : part.streams()) {
+        for (List<StreamId> band : Band.divide(part.streams())) {
             pause.run();
-            for (int block = 0; block < part.blockCount(); block++) {
-                part.openBlock(stream, block, sections);
+            verifyChecksums(part, band);
+        }
+    }
+
+    private void verifyChecksums(Part part, List<StreamId> band) {
+        for (StreamId stream : band) {
+            if (!part.footer.hasTiles()) {
+                IntStream.range(0, part.blockCount()).forEach(block -> part.openBlock(stream, block, sections));
+            } else if (part.blockCount() > 1) {
+                part.bounds(stream);
             }
+        }
+        for (int block = 0; block < part.blockCount(); block++) {
+            part.forEachStrip(
+                    Band.numberOf(band.get(0)), block, strip -> blocks.tiles().forEachTile(part, strip, tile -> {}));
         }
     }
 

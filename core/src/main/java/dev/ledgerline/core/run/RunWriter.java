@@ -6,7 +6,9 @@ import dev.ledgerline.core.keys.PostingWriter;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
-import java.util.function.BiConsumer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,20 +175,16 @@ public final class RunWriter implements AutoCloseable {
 
     private void appendStreams(PartWriter part, int firstRow, RowBatch rows, int @Nullable [] order, int from) {
         part.addBlocksUpTo(firstRow);
-        int firstBlock = part.blockCount();
-        part.addBlocksUpTo(part.entries().rows());
-        BiConsumer<StreamId, Vector> write = (stream, values) -> {
-            for (int block = firstBlock; block < part.blockCount(); block++) {
-                part.writeBlock(stream, block, values, order, from + part.blockStart(block) - firstRow);
-            }
-        };
-        for (StreamId stream : rows.streams()) {
-            if (stream.role() != StreamId.Role.KEYS) {
-                write.accept(stream, rows.vector(stream));
-            }
-        }
+        int endRow = part.entries().rows();
+        part.addBlocksUpTo(endRow);
+        List<StreamId> streams = new ArrayList<>(rows.streams());
         if (suspects.size() > 0) {
-            write.accept(StreamId.SUSPECTS, suspects);
+            streams.add(StreamId.SUSPECTS);
+            streams.sort(Comparator.comparingInt(StreamId::code));
+        }
+        for (List<StreamId> some : Band.divide(streams)) {
+            Band band = new Band(some, stream -> stream.equals(StreamId.SUSPECTS) ? suspects : rows.vector(stream));
+            part.writeBand(band, firstRow, endRow, order, from);
         }
     }
 }

@@ -79,10 +79,15 @@ final class SectionReader {
         }
     }
 
-    private boolean select(long offset, int length, int salt) {
+    /** A section that has been opened, and is still held. */
+    ByteSource reopen(long offset, int length) {
         int start = window.position + (int) (offset - windowOffset);
-        int end = start + length - Layout.CHECKSUM_BYTES;
-        section.wrap(window.bytes, start, end);
-        return (Layout.checksum(window.bytes, start, end - start) ^ salt) == LittleEndian.getInt(window.bytes, end);
+        return section.wrap(window.bytes, start, start + length - Layout.CHECKSUM_BYTES);
+    }
+
+    private boolean select(long offset, int length, int salt) {
+        ByteSource in = reopen(offset, length);
+        return (Layout.checksum(in.bytes, in.position, in.remaining()) ^ salt)
+                == LittleEndian.getInt(in.bytes, in.limit);
     }
 }

@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one reader of whole rows from decoding the same blocks over and over. Any row costs a block of every stream,
+ * Keeps one reader of whole rows from decoding the same blocks over and over. In a part without tiles, any row costs a block of every stream,
  * and of a wide table only a few rows fit in memory at once. So a block that is read in many small steps is first
  * turned into a {@link StagedBlock}. Thread-safe.
  */

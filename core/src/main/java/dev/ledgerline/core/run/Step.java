@@ -45,14 +45,16 @@ record Step(long size, int shift, long inverse) {
         return new Step(size, shift, inverse);
     }
 
-    /** Euclid's, on unsigned numbers. */
+    /** Stein's, on unsigned numbers that are not zero. Euclid's divisions would cost as much as packing a tile. */
     private static long greatestCommonDivisor(long first, long second) {
-        long divisor = first;
-        for (long rest = second; rest != 0; ) {
-            long next = Long.remainderUnsigned(divisor, rest);
-            divisor = rest;
-            rest = next;
+        long one = first >>> Long.numberOfTrailingZeros(first);
+        long other = second >>> Long.numberOfTrailingZeros(second);
+        while (one != other) {
+            // Both are odd, so halving them keeps their order and lets the difference fit.
+            long half = (other >>> 1) - (one >>> 1);
+            one += 2 * (half & half >> 63);
+            other = Math.abs(half) >>> Long.numberOfTrailingZeros(half);
         }
-        return divisor;
+        return one << Long.numberOfTrailingZeros(first | second);
     }
 }

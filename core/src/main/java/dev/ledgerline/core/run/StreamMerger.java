@@ -7,28 +7,33 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills in a merged part's statistics, one stream at a time. An input block whose rows stay together remains a block:
- * it is copied as it is stored, or encoded again without its dead rows. The others are decoded and scattered into the
- * one output vector, so memory depends on neither the number of inputs nor the number of columns. Not thread-safe.
+ * Fills in a merged part's statistics, one band at a time. An input block that stays whole is copied as it is stored. The
+ * other rows are gathered in one band's vectors, a quarter of the part at a time, so memory depends on neither the number
+ * of inputs nor the number of columns. Not thread-safe.
  */
 final class StreamMerger {
-    /** A stream whose text is longer than this in one part is merged in halves. */
+    /** If a band has more text than this, it is gathered in shorter steps. */
     private static final int MOST_TEXT_BYTES = 2 << 20;
+
+    private static final int STEPS_PER_PART = 4;
 
     private final PartPlan plan;
     private final Runnable pause;
     private final BlockReader reader = new BlockReader();
-    private final SectionReader copier = new SectionReader(0);
-    private final Vector[] merged = Kind.newVectors();
+    private final List<Vector> idleVectors = new ArrayList<>();
+
+    /** The plan's target rows, counted from the start of the step. */
+    private final int[] targets;
 
     private final List<BlockSlice> scattered = new ArrayList<>();
     /** For each block of the part, the one block that all its rows come from, if any. */
     private final List<@Nullable BlockSlice> originals = new ArrayList<>();
 
-    /** @param pause runs between streams */
+    /** @param pause runs between steps */
     StreamMerger(PartPlan plan, Runnable pause) {
         this.plan = plan;
         this.pause = pause;
+        this.targets = new int[plan.targetRows.length];
     }
 
     void writeStreams(PartWriter part) {
@@ -36,23 +41,26 @@ final class StreamMerger {
         slices.stream().filter(slice -> slice.block() == 0).forEach(slice -> slice.part()
                 .prefetch());
         cutBlocks(part, slices);
-        streamCodes(slices).stream().mapToObj(StreamId::ofCode).forEach(stream -> {
-            pause.run();
-            writeBlocks(part, stream, 0, part.blockCount());
-        });
+        for (List<StreamId> streams : Band.divide(
+                streamCodes(slices).stream().mapToObj(StreamId::ofCode).toList())) {
+            Band band = new Band(streams, this::takeVector);
+            writeBand(part, band);
+            idleVectors.addAll(List.of(band.vectors));
+            idleVectors.removeIf(
+                    vector -> vector instanceof BytesVector text && text.data.length > MOST_TEXT_BYTES / 4);
+        }
     }
 
     private void cutBlocks(PartWriter part, List<BlockSlice> slices) {
         scattered.clear();
         originals.clear();
         List<BlockSlice> kept = new ArrayList<>();
-        slices.forEach(slice -> (plan.staysTogether(slice) ? kept : scattered).add(slice));
+        slices.forEach(slice -> (plan.staysWhole(slice) ? kept : scattered).add(slice));
         kept.sort(Comparator.comparingInt(plan::firstTargetRow));
         for (BlockSlice slice : kept) {
             addFreshBlocks(part, plan.firstTargetRow(slice));
             part.addBlocksUpTo(plan.firstTargetRow(slice) + slice.size());
             originals.add(slice);
-            plan.countWithinBlock(slice);
         }
         addFreshBlocks(part, part.entries().rows());
     }
@@ -79,39 +87,55 @@ final class StreamMerger {
         return codes;
     }
 
-    private void writeBlocks(PartWriter part, StreamId stream, int from, int to) {
-        Vector values = merged[stream.kind().code()];
-        if (!scatter(part, stream, from, to, values)) {
-            writeBlocks(part, stream, from, (from + to) >>> 1);
-            writeBlocks(part, stream, (from + to) >>> 1, to);
-            return;
+    private Vector takeVector(StreamId stream) {
+        for (int i = idleVectors.size() - 1; i >= 0; i--) {
+            if (idleVectors.get(i).kind() == stream.kind()) {
+                return idleVectors.remove(i);
+            }
         }
-        for (int block = from; block < to; block++) {
+        return stream.kind().newVector();
+    }
+
+    private void writeBand(PartWriter part, Band band) {
+        int written = 0;
+        for (int block = 0; block < part.blockCount(); block++) {
             BlockSlice original = originals.get(block);
-            if (original == null) {
-                part.writeBlock(stream, block, values, null, part.blockStart(block));
-            } else if (original.size() == original.part().blockRows(original.block())
-                    && !original.part().derives(stream)) {
-                part.copyBlock(stream, block, original, copier);
+            if (original != null) {
+                writeRows(part, band, written, part.blockStart(block));
+                part.copyBand(band.streams, block, original, reader.tiles());
+                written = part.blockStart(block + 1);
+                pause.run();
+            }
+        }
+        writeRows(part, band, written, part.blockStart(part.blockCount()));
+    }
+
+    private void writeRows(PartWriter part, Band band, int firstRow, int endRow) {
+        int step = Math.max(Layout.BLOCK_ROWS, Integer.highestOneBit(targets.length / STEPS_PER_PART));
+        for (int from = firstRow; from < endRow; ) {
+            pause.run();
+            int to = Math.min(endRow, from + step);
+            if (gather(band, from, to, step > Layout.TILE_ROWS ? MOST_TEXT_BYTES : Long.MAX_VALUE)) {
+                part.writeBand(band, from, to, null, 0);
+                from = to;
             } else {
-                Vector decoded = reader.decode(original, stream);
-                part.writeBlock(stream, block, decoded, plan.sourceRows, original.from());
+                step /= 2;
             }
         }
     }
 
-    /** Gathers the rows of the blocks {@code [from, to)}. Gives up if they are several and have too much text. */
-    private boolean scatter(PartWriter part, StreamId stream, int from, int to, Vector values) {
-        values.clear();
-        values.extendTo(part.blockStart(to));
-        boolean isWholePart = to - from == part.blockCount();
+    /** Makes the band's vectors hold the part's rows {@code [from, to)}, unless they have too much text. */
+    private boolean gather(Band band, int from, int to, long mostTextBytes) {
+        for (Vector values : band.vectors) {
+            values.clear();
+            values.extendTo(to - from);
+        }
         for (BlockSlice whole : scattered) {
-            BlockSlice slice =
-                    isWholePart ? whole : whole.where(plan.targetRows, part.blockStart(from), part.blockStart(to));
-            if (slice.size() > 0) {
-                reader.copy(slice, stream, plan.sourceRows, plan.targetRows, values);
+            BlockSlice slice = whole.where(plan.targetRows, from, to);
+            for (int i = slice.from(); i < slice.to(); i++) {
+                targets[i] = plan.targetRows[i] - from;
             }
-            if (to - from > 1 && values instanceof BytesVector text && text.dataBytes > MOST_TEXT_BYTES) {
+            if (slice.size() > 0 && !reader.gather(slice, band, plan.sourceRows, targets, mostTextBytes)) {
                 return false;
             }
         }

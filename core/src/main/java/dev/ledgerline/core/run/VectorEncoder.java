@@ -9,6 +9,12 @@ final class VectorEncoder {
     static final int SOME_PRESENT = 1;
     static final int NONE_PRESENT = 2;
 
+    private static final boolean[] FULL_TILE = new boolean[Layout.TILE_ROWS];
+
+    static {
+        Arrays.fill(FULL_TILE, true);
+    }
+
     private final LongScratch numbers = new LongScratch();
     private final DoubleCodec doubles = new DoubleCodec();
     private final BytesEncoder strings = new BytesEncoder();
@@ -17,6 +23,7 @@ final class VectorEncoder {
     private byte[] bitmap = {};
     private int presentCount;
     private int rowCount;
+    private boolean isStretch;
     /** Positions in {@link #presentRows}, if packing the values has found them. */
     private Vector.@Nullable Extremes packedExtremes;
 
@@ -42,6 +49,7 @@ final class VectorEncoder {
             bitmap[rowCount / Byte.SIZE] = (byte) ((1 << rowCount % Byte.SIZE) - 1);
         }
         presentCount = order == null ? selectRange(vector, from) : selectOrdered(vector, order, from);
+        isStretch = order == null && presentCount == rowCount;
         return presentCount;
     }
 
@@ -49,6 +57,14 @@ final class VectorEncoder {
         boolean[] present = vector.present;
         int[] rows = presentRows;
         int size = vector.size;
+        if (rowCount <= FULL_TILE.length
+                && from + rowCount <= size
+                && Arrays.equals(present, from, from + rowCount, FULL_TILE, 0, rowCount)) {
+            for (int i = 0; i < rowCount; i++) {
+                rows[i] = from + i;
+            }
+            return rowCount;
+        }
         int count = 0;
         for (int row = from, end = from + rowCount; row < end; row++) {
             if (row < size && present[row]) {
@@ -120,8 +136,12 @@ final class VectorEncoder {
     private Vector.Extremes writeLongs(long[] values, ByteSink out) {
         long[] chosen = numbers.of(presentCount);
         int[] rows = presentRows;
-        for (int i = 0, count = presentCount; i < count; i++) {
-            chosen[i] = values[rows[i]];
+        if (isStretch) {
+            System.arraycopy(values, rows[0], chosen, 0, presentCount);
+        } else {
+            for (int i = 0, count = presentCount; i < count; i++) {
+                chosen[i] = values[rows[i]];
+            }
         }
         return BitPacking.write(chosen, presentCount, out);
     }

@@ -32,7 +32,8 @@ class RunDumpTest {
                         "run 000000000007-[0-9a-f]{32} \\(2 rows, \\d+ bytes, inline\\)",
                         "  paths: 'a\\x0a\\x1b[2J' to 'b'",
                         "  segments: 1, blocks: 1, distinct partition values: 1",
-                        "  num_records[0]:long: 5 bytes, 310 to 310, some missing",
+                        "  num_records[0]:long: 310 to 310, some missing",
+                        "  band 1: 11 bytes",
                         "  row 0: 'a\\x0a\\x1b[2J' size=5 modificationTime=6 flags=1 partitionValues='{}'"
                                 + " num_records[0]:long=310",
                         "  rows not shown: 1"),
@@ -49,13 +50,13 @@ class RunDumpTest {
 
         assertLinesMatch(
                 List.of(
-                        "manifest of run " + id + ": 100 rows, \\d+ bytes, format 2",
+                        "manifest of run " + id + ": 100 rows, \\d+ bytes, format 3",
                         "  paths: 'f100' to 'f199'",
                         "  part 0: 64 rows, \\d+ bytes, from 'f100'",
                         "  part 1: 36 rows, \\d+ bytes, from 'f164'",
                         "  num_records[0]:long: 100 to 199",
-                        "part 1 of run " + id + ": 36 rows, \\d+ bytes, format 2",
-                        ">> 3 >>",
+                        "part 1 of run " + id + ": 36 rows, \\d+ bytes, format 3",
+                        ">> 4 >>",
                         "  row 0: 'f164' .*=164",
                         "  rows not shown: 35"),
                 lines);

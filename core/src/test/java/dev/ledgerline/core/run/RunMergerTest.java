@@ -136,7 +136,8 @@ class RunMergerTest {
             List<MaskedRun> inputs = interleaved(fixture, 2, 140_000);
             String victim = inputs.get(1).run().ref().id().objectName("1");
             Part part = inputs.get(1).run().part(1);
-            fixture.store.flipBit(victim, (int) part.footer.sections().offset(part.footer.sectionOf(NAME)));
+            fixture.store.flipBit(victim, (int)
+                    part.strip(Band.numberOf(NAME), part.firstRow()).offset());
             List<String> before = fixture.store.names();
 
             CorruptException failure = assertThrows(
@@ -168,7 +169,7 @@ class RunMergerTest {
     }
 
     @Test
-    void blocksThatLostRowsStayApartUnlessTheyBecomeShort() {
+    void blocksThatLostRowsAreFilledAgain() {
         try (RunFixture fixture = new RunFixture()) {
             List<Row> rows = numbered(0, 4 * 4096, 1, 4);
             RoaringBitmap dead = new RoaringBitmap();
@@ -186,7 +187,7 @@ class RunMergerTest {
             assertSameRows(live, verifiedRows(fixture, merged));
             Part part = fixture.runs.open(merged).part(0);
             assertEquals(
-                    List.of(3072, 3072, 2048),
+                    List.of(4096, 4096),
                     IntStream.range(0, part.blockCount())
                             .mapToObj(part::blockRows)
                             .toList());

@@ -37,7 +37,7 @@ class StagingTest {
     void threadsThatReadInSmallStepsGetTheRowsAsWritten(int seed) {
         Random random = new Random(seed * 7919L);
         List<Row> rows = new RandomRows(random, 1 + random.nextInt(24)).rows(200 + random.nextInt(9000));
-        Run run = fixture.write(rows, RunFixture.STORED, 150 + random.nextInt(6000));
+        Run run = UntiledRuns.write(fixture, rows, Math.min(Layout.BLOCK_ROWS, 150 + random.nextInt(6000)));
         int oneIn = 1 + random.nextInt(3);
         int[] chosen = IntStream.range(0, rows.size())
                 .filter(row -> random.nextInt(oneIn) == 0)
@@ -58,7 +58,7 @@ class StagingTest {
     @Test
     void aStagedBlockIsNotDecodedFromTheStoreAgain() {
         List<Row> rows = someRows();
-        Run run = fixture.write(rows, RunFixture.STORED);
+        Run run = UntiledRuns.write(fixture, rows, ROWS);
         try (Staging staging = new Staging(fixture.resources.disk())) {
             assertSteps(rows, run.through(staging), 0, 20);
             damageABlock(run);
@@ -70,7 +70,7 @@ class StagingTest {
 
     @Test
     void scatteredRowsAndLargeStepsAreNotStaged() {
-        Run run = fixture.write(someRows(), RunFixture.STORED);
+        Run run = UntiledRuns.write(fixture, someRows(), ROWS);
         try (Staging staging = new Staging(fixture.resources.disk())) {
             Row.read(run.through(staging), new int[] {0});
             for (int from = 100; from < ROWS; from += 100) {
@@ -84,7 +84,7 @@ class StagingTest {
     @Test
     void aDamagedOrFullLocalDiskChangesNoAnswer(@TempDir Path folder) throws IOException {
         List<Row> rows = someRows();
-        Run run = fixture.write(rows, RunFixture.STORED);
+        Run run = UntiledRuns.write(fixture, rows, ROWS);
         try (LocalDisk disk = LocalDisk.open(folder.resolve("damaged"), 1 << 30);
                 Staging staging = new Staging(disk)) {
             assertSteps(rows, run.through(staging), 0, 20);
