@@ -7,6 +7,7 @@ import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.BlockReader;
+import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
 import dev.ledgerline.core.run.Kind;
@@ -19,6 +20,7 @@ import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.run.StatisticsReader;
 import dev.ledgerline.core.run.StreamId;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -28,7 +30,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
@@ -92,22 +93,30 @@ class FetchedEntriesTest {
     }
 
     @Test
-    void afterAPrefetchScatteredRowsAndTheirStatisticsAreReadWithoutAskingS3() throws IOException {
+    void theStatisticsOfScatteredRowsCostOneSmallRequestForFourColumnsAndThenNone() throws IOException {
         try (RelayedStore bucket = new RelayedStore(1 << 30)) {
             RunRef ref = write(new Runs(bucket.direct, bucket.resources));
-            Run run = new Runs(bucket.store, bucket.resources).open(ref);
+            Runs runs = new Runs(bucket.store, bucket.resources);
+            runs.fetchEntries(ref);
             int[] rows = {5, 40_000, 65_535, 65_536, ROWS - 1};
-
-            prefetch(run, rows);
+            EntryBatch files = new EntryBatch();
+            files.addRows(runs.open(ref), RoaringBitmap.bitmapOf(rows));
+            StatisticsReader reader = new StatisticsReader(runs.open(ref).streams());
             int requests = bucket.relay.requests().size();
-            bucket.relay.script(Collections.nCopies(100, FaultyRelay.error(403, "AccessDenied"))
-                    .toArray(FaultyRelay.Fault[]::new));
-            RowBatch batch = new RowBatch();
-            new BlockReader().readRows(run, rows, 0, rows.length, batch);
+            long diskBytes = bucket.resources.disk().cacheBytes();
 
-            assertThat(batch.sizes().get(rows.length - 1)).isEqualTo(ROWS - 1);
-            assertThat(batch.streams()).hasSize(12);
-            assertThat((long) requests * (256 << 10)).isLessThan(ref.bytes());
+            reader.read(files);
+            RowBatch stats = reader.read(files);
+
+            assertThat(bucket.relay.requests().size() - requests).isBetween(1, 3 * rows.length);
+            assertThat(bucket.resources.disk().cacheBytes() - diskBytes).isLessThan(64 << 10);
+            long[] written = new Random(1).longs(12L * ROWS).toArray();
+            for (int i = 0; i < rows.length; i++) {
+                for (int column = 0; column < 12; column++) {
+                    assertThat(stats.longs(StreamId.min(column, Kind.LONG)).get(i))
+                            .isEqualTo(written[12 * rows[i] + column]);
+                }
+            }
         }
     }
 

@@ -29,6 +29,7 @@ public final class BlockCache extends ForwardingStore {
 
         final Platform platform;
         final LocalDisk disk;
+        final SmallRanges smallRanges;
 
         /** For blocks that a caller is waiting for. */
         final WaitingThreads fetchers;
@@ -41,6 +42,7 @@ public final class BlockCache extends ForwardingStore {
         Shared(Resources resources) {
             this.platform = resources.platform();
             this.disk = resources.disk();
+            this.smallRanges = new SmallRanges(disk, resources.cache().capacityBytes() / 16);
             int calls = resources.io().mostCalls();
             this.fetchers = new WaitingThreads(platform, calls / 2);
             this.recent = new RecentObjects(resources);

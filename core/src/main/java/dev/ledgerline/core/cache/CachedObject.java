@@ -1,14 +1,19 @@
 package dev.ledgerline.core.cache;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.CacheFile;
 import dev.ledgerline.core.disk.LocalFolder;
 import dev.ledgerline.core.io.IoScheduler;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Phase;
+import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * An immutable object as a {@link BlockCache} sees it. Its {@link Blocks} come as they are read, and end with the process.
@@ -18,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class CachedObject {
     /** Passing over a gap of this size costs about as much as another request. */
     private static final int GAP_BYTES = 256 << 10;
+
+    /** An object that has cost this many small requests is worth its blocks, while they push nothing off the disk. */
+    private static final int RANGES_BEFORE_BLOCKS = 256;
 
     private static final int BUFFER_BYTES = 64 << 10;
 
@@ -50,6 +58,39 @@ public final class CachedObject {
                 .toList());
     }
 
+    /** Like {@link #fetchAll}, for a few kilobytes here and there, without the blocks around them. No two may overlap in part. */
+    public static void fetchExactly(List<Range> ranges) {
+        List<Range> lacking =
+                ranges.stream().filter(range -> !range.object.has(range.span)).toList();
+        if (!lacking.isEmpty()) {
+            Trace.run(
+                    Phase.STORE, () -> lacking.get(0).object.cache.fetchers.forEach(lacking.size(), i -> lacking.get(i)
+                            .object
+                            .fetchSmall(lacking.get(i).span)));
+        }
+    }
+
+    private boolean has(Span span) {
+        return isKept(span)
+                || cache.smallRanges.has(this, span)
+                || blocks.lacking(span).findAny().isEmpty();
+    }
+
+    private void fetchSmall(Span span) {
+        byte[] bytes = new byte[(int) span.length()];
+        try {
+            store.read(name, span.offset(), bytes, 0, bytes.length);
+        } catch (LedgerlineException failure) {
+            LoggerFactory.getLogger(CachedObject.class).debug("Could not fetch from {}", name, failure);
+            return;
+        }
+        cache.smallRanges.add(this, span.offset(), bytes);
+        if (cache.smallRanges.count(this) > RANGES_BEFORE_BLOCKS
+                && cache.disk.usedBytes() < cache.disk.capBytes() / 4 * 3) {
+            IoClass.UPKEEP.run(() -> blocks.readAhead(span));
+        }
+    }
+
     /** Whether the cache has let go of this view. It still reads right, but whoever holds it should ask for a new one. */
     public boolean isRetired() {
         return retired;
@@ -57,7 +98,7 @@ public final class CachedObject {
 
     /** For readers that check sums and call {@link Store#distrust}, since a power cut can damage what was kept. */
     public void read(long offset, byte[] into, int at, int length) {
-        if (!readKept(offset, into, at, length)) {
+        if (!readKept(offset, into, at, length) && !cache.smallRanges.read(this, offset, into, at, length)) {
             readStored(offset, into, at, length);
         }
     }
@@ -178,5 +219,6 @@ public final class CachedObject {
     void retire() {
         retired = true;
         blocks.drop();
+        cache.smallRanges.drop(this);
     }
 }

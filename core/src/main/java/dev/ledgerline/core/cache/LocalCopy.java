@@ -79,6 +79,10 @@ final class LocalCopy {
         return file;
     }
 
+    int extents() {
+        return offsets.length;
+    }
+
     boolean covers(long offset, long length) {
         long reached = offset;
         for (int i = extentAtOrBefore(offset); reached < offset + length; i++) {

@@ -49,13 +49,13 @@ public final class BlockReader {
         }
     }
 
-    /** Reads a block of {@code numRecords}, in which a count that another statistic contradicts is missing. */
-    public void readRecordCounts(Part part, int block, LongVector into) {
-        read(part, StreamId.NUM_RECORDS, block, into);
+    /** Reads some of a block's {@code numRecords}. A count that another statistic contradicts is missing. */
+    public void readRecordCounts(Part part, int block, int from, int to, LongVector into) {
+        read(part, StreamId.NUM_RECORDS, block, from, to, into);
         if (part.footer.mayHaveSuspects()) {
-            int first = part.blockFirstRow(block);
+            int first = part.blockFirstRow(block) + from;
             new SuspectBlocks(part, this)
-                    .recordCounts().selectRange(first, (long) first + part.blockRows(block)).stream()
+                    .recordCounts().selectRange(first, (long) first + to - from).stream()
                             .forEach(row -> into.setMissing(row - first));
         }
     }

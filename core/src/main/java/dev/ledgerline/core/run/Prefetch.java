@@ -47,7 +47,7 @@ public final class Prefetch {
     /** The run if it is small and new to this process, as a busy table's are several times a second. */
     public void addIfSmall(Run run) {
         if (run.isRemote() && Runs.isSmall(run.ref()) && !run.object(0).isKept()) {
-            needs.add(new Need(run, 0, (part, out) -> {}, (part, out) -> {}));
+            addPart(run, 0);
         }
     }
 
@@ -62,11 +62,13 @@ public final class Prefetch {
                 needs.add(
                         new Need(run, number, Prefetch::visitEntryIndexes, (part, out) -> visitPages(part, rows, out)));
             }
-            if (withStats) {
-                addBlocks(run, number, run.streams(), part -> block -> holdsAny(part, block, rows));
-            }
             row = rows.nextValue(run.partFirstRow(number) + run.partRows(number));
         }
+    }
+
+    /** The footer of a part. */
+    void addPart(Run run, int number) {
+        needs.add(new Need(run, number, (part, out) -> {}, (part, out) -> {}));
     }
 
     /** {@code chooser} says which blocks of the part are wanted, and may look at those streams' bounds to decide. */

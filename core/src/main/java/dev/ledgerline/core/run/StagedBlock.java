@@ -191,9 +191,10 @@ final class StagedBlock {
             for (StreamId stream : band.streams) {
                 Vector values = decoded[stream.kind().code()];
                 decoder.read(in, rowsIn(group), first - start, rows[slice.to() - 1] + 1 - start, values);
-                Vector vector = into.vector(stream);
-                vector.extendTo(into.rows());
-                vector.copyRows(values, first, rows, targets, slice.from(), slice.to());
+                Vector vector = into.existingVector(stream);
+                if (vector != null) {
+                    vector.copyRows(values, first, rows, targets, slice.from(), slice.to());
+                }
             }
             return true;
         }

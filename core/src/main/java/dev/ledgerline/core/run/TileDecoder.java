@@ -34,6 +34,9 @@ final class TileDecoder {
             read(in, tileRows, rows, targets, count, into);
             return;
         }
+        if (presence == VectorEncoder.NONE_PRESENT) {
+            return;
+        }
         check(presence == VectorEncoder.SOME_PRESENT, "a vector starts with an unknown tag");
         long bitmap = LittleEndian.getLong(in.bytes, in.skip(Layout.groups(tileRows, Byte.SIZE))) & -1L >>> -tileRows;
         int present = 0;

@@ -49,7 +49,7 @@ class UnmarkedRunsTest {
             for (int number = 0; number < run.run().partCount(); number++) {
                 Part part = run.run().part(number);
                 for (int block = 0; block < part.blockCount(); block++) {
-                    new BlockReader().readRecordCounts(part, block, counts);
+                    new BlockReader().readRecordCounts(part, block, 0, part.blockRows(block), counts);
                     for (int row = 0; row < counts.size(); row++) {
                         missing += counts.isPresent(row) ? 0 : 1;
                     }

@@ -11,8 +11,10 @@ import dev.ledgerline.core.run.Vector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The committed record counts and partition values of files, read a block at a time. Not thread-safe. */
+/** The committed record counts and partition values of files, read alone or with the rest of their block. Not thread-safe. */
 final class FileValues {
+    private static final int NEAR_ROWS = 256;
+
     private final BlockReader blocks = new BlockReader();
     private final LongVector recordCounts = new LongVector();
     private final List<Vector> partitionValues;
@@ -20,8 +22,8 @@ final class FileValues {
     /** The run and the rows of it that the vectors hold. */
     private @Nullable Run run;
 
-    private int blockStart;
-    private int blockEnd;
+    private int firstRow;
+    private int endRow;
 
     FileValues(List<DataType> partitionTypes) {
         partitionValues = vectorsOf(partitionTypes);
@@ -35,19 +37,22 @@ final class FileValues {
 
     /** Returns the index at which the vectors hold that row, until the next call. */
     int seek(Run wanted, int row) {
-        if (!wanted.equals(run) || row < blockStart || row >= blockEnd) {
+        if (!wanted.equals(run) || row < firstRow || row >= endRow) {
             Part part = wanted.part(wanted.partOf(row));
             int block = part.blockOf(row);
-            blocks.readRecordCounts(part, block, recordCounts);
+            int first = part.blockFirstRow(block);
+            boolean isNear = wanted.equals(run) && row >= endRow && row - endRow < NEAR_ROWS;
+            int to = isNear ? part.blockRows(block) : row - first + 1;
+            blocks.readRecordCounts(part, block, row - first, to, recordCounts);
             for (int column = 0; column < partitionValues.size(); column++) {
                 Vector values = partitionValues.get(column);
-                blocks.read(part, StreamId.partition(column, values.kind()), block, values);
+                blocks.read(part, StreamId.partition(column, values.kind()), block, row - first, to, values);
             }
             run = wanted;
-            blockStart = part.blockFirstRow(block);
-            blockEnd = blockStart + part.blockRows(block);
+            firstRow = row;
+            endRow = first + to;
         }
-        return row - blockStart;
+        return row - firstRow;
     }
 
     LongVector recordCounts() {
