@@ -70,6 +70,20 @@ class TableTest(rig.Cluster):
         pq.write_table(rows, file, **options)
         self.http("POST", f"{table.name}/commits", {"add": {**add, "size": file.stat().st_size}})
 
+    def test_files_keep_paths_of_any_shape_and_have_the_statistics_that_were_asked_for(self) -> None:
+        table = self.new_table(pa.schema([("id", pa.int64()), ("kg", pa.int64())]))
+        self.assertEqual(table.files(), [])
+        paths = ["é/part-0a1.x", "é/part-ff2.x", "é/ZÜRICH", "é/ZÖRICH", 'é/"{}"']
+        stats = {"numRecords": 3, "minValues": {"id": 1, "kg": 2}}
+        for path in paths:
+            self.http("POST", f"{table.name}/commits", {"add": {"path": path, "size": 1, "stats": stats}})
+
+        self.assertCountEqual(table.files(), [ledgerline.DataFile(path, 1, {}) for path in paths])
+        for columns, expected in (["KG"], '{"numRecords":3,"minValues":{"kg":2}}'), ([], '{"numRecords":3}'):
+            self.assertEqual({file.stats for file in table.files(stats_columns=columns)}, {expected})
+        with self.assertRaisesRegex(ledgerline.BadRequestError, "'lb'"):
+            table.files(stats_columns=["lb"])
+
     def test_conditions_match_the_rows_that_duckdb_finds(self) -> None:
         whole, by_row = self.new_table(EVERY_TYPE.schema), self.new_table(EVERY_TYPE.schema, "id")
         whole.append(EVERY_TYPE)

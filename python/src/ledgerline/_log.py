@@ -1,7 +1,7 @@
 """Reads plans, history and changes. A reply that lacks its end is asked for again, and never used."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from datetime import datetime
 from typing import Any
 
@@ -11,15 +11,39 @@ from ._routes import TableRoutes, target
 from ._transport import Request, is_json
 from .records import Change, Commit, DataFile
 
-_ARROW = {"Accept": "application/vnd.apache.arrow.stream"}
+_ARROW = {"Accept": "application/vnd.ledgerline.plan+arrow"}
 _END_OF_ARROW = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 _VERSIONS_PER_REPLY = 100
 
 
-def plan(routes: TableRoutes, where: str | None, version: int) -> list[DataFile]:
-    body = json.dumps({"version": version} | ({} if where is None else {"where": where})).encode()
+def plan(
+    routes: TableRoutes, where: str | None, version: int, stats_columns: Sequence[str] | None = None
+) -> list[DataFile]:
+    fields = {"version": version, "where": where, "statsColumns": stats_columns and list(stats_columns)}
+    body = json.dumps({name: value for name, value in fields.items() if value is not None}).encode()
     reply = routes.send(Request("POST", "/files", body, _ARROW, is_whole=lambda body: body.endswith(_END_OF_ARROW)))
-    return [_data_file(entry) for batch in pa.ipc.open_stream(reply.body) for entry in batch.to_pylist()]
+    return [file for batch in pa.ipc.open_stream(reply.body) for file in _files_in(batch)]
+
+
+def _files_in(batch: pa.RecordBatch) -> Iterator[DataFile]:
+    templates = [json.loads(text) for text in batch["template"].dictionary.to_pylist()]
+    statistics = batch["stats"] if "stats" in batch.schema.names else pa.nulls(len(batch))
+    columns = (batch["template"].indices, batch["rest"], batch["size"], statistics)
+    for index, rest, size, stats in zip(*(column.to_pylist() for column in columns), strict=True):
+        template = templates[index]
+        path = _path(template["path"], rest)
+        yield DataFile(path, size, dict(template["partitionValues"]), template.get("root"), stats)
+
+
+def _path(pieces: list[str | int | None], rest: bytes) -> str:
+    path, digits, used = "", rest.hex(), 0
+    for piece in pieces:
+        if isinstance(piece, int):
+            path += digits[used : used + piece]
+            used += piece
+        else:
+            path += rest.decode() if piece is None else piece
+    return path
 
 
 def history(routes: TableRoutes, limit: int, before: int | None) -> list[Commit]:

@@ -12,6 +12,8 @@ class DataFile:
     size: int
     partition_values: dict[str, str | None]
     root: str | None = None
+    stats: str | None = None
+    """JSON text, so that every number stays exact. Only `Table.files` fills it in."""
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ from ._input import as_arrow
 from ._routes import TableRoutes
 from ._schema import arrow_schema, columns_of
 from .errors import BadRequestError
-from .records import Change, Commit
+from .records import Change, Commit, DataFile
 from .scan import Scan
 
 
@@ -43,6 +43,12 @@ class Table:
     ) -> Scan:
         """Plans a read of the rows that match a SQL condition, at the newest version unless one is given."""
         return Scan(self._routes, where, version, columns)
+
+    def files(
+        self, where: str | None = None, version: int | None = None, *, stats_columns: Sequence[str] | None = None
+    ) -> list[DataFile]:
+        """The files that may match. With `stats_columns`, each has `numRecords` and those columns' statistics."""
+        return _log.plan(self._routes, where, self.version() if version is None else version, stats_columns)
 
     def history(self, limit: int = 100, *, before: int | None = None) -> list[Commit]:
         """Up to 1,000 versions, newest first."""

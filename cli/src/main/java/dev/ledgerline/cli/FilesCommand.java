@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +41,13 @@ final class FilesCommand extends TableCommand {
     private boolean stats;
 
     @Option(
+            names = "--stats-columns",
+            paramLabel = "COLUMN",
+            split = ",",
+            description = "Include numRecords and the statistics of only these columns.")
+    private List<String> statsColumns = new ArrayList<>();
+
+    @Option(
             names = "--format",
             paramLabel = "FORMAT",
             description = "json (the plan's lines, and the default), paths, count or arrow.")
@@ -46,7 +55,9 @@ final class FilesCommand extends TableCommand {
 
     @Override
     void run(TableClient table) throws IOException {
-        PlanRequest request = plan.request().withStats(stats);
+        PlanRequest request = statsColumns.isEmpty()
+                ? plan.request().withStats(stats)
+                : plan.request().withStatsColumns(statsColumns);
         switch (format) {
             case JSON -> copy(table, request, PlanFormat.JSON_LINES);
             case ARROW -> copy(table, request, PlanFormat.ARROW);

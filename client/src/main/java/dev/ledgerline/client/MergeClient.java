@@ -1,10 +1,13 @@
 package dev.ledgerline.client;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.client.transport.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One merge. Thread-safe, and any process may work on any of its tasks. */
 public final class MergeClient {
@@ -28,12 +31,21 @@ public final class MergeClient {
 
     /** Streams the files of a task, and resumes wherever a connection breaks. The caller closes the plan. */
     public Plan task(int task, boolean stats) {
-        return Plan.ofPinned(() -> taskReply(task, stats));
+        return task(task, "stats", stats ? "true" : null);
     }
 
-    private PlanReply taskReply(int task, boolean stats) {
-        Request request = routes.read("GET", route + "/tasks/" + task).query("stats", stats ? true : null);
-        return PlanReply.open(routes, request, false, PlanFormat.JSON_LINES);
+    /** The same, with {@code numRecords} and the statistics of these columns alone. */
+    public Plan task(int task, List<String> statsColumns) {
+        return task(
+                task, "statsColumns", Json.mapper().valueToTree(statsColumns).toString());
+    }
+
+    private Plan task(int task, String parameter, @Nullable String value) {
+        return Plan.ofPinned(() -> PlanReply.open(
+                routes,
+                routes.read("GET", route + "/tasks/" + task).query(parameter, value),
+                false,
+                PlanFormat.COMPACT_ARROW));
     }
 
     /** Hands in a task's result. The first whole one counts, however many are sent. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The files of a plan, read from the network as they are asked for. It can be iterated once, by one thread, and holds a
  * connection until it ends or is closed.
  *
- * <p>Iteration ends only after the coordinator's end line, so a plan that ends is whole. If the connection breaks, the
+ * <p>Iteration ends only after the coordinator's mark of the end, so a plan that ends is whole. If the connection breaks, the
  * same version is fetched again and the files already returned are skipped. Files come in any order, so this means
  * remembering their paths: a plain plan does so for its first {@value #RESUMABLE_FILES} files and fails with
  * {@code busy} if it breaks later, while a split or a merge task always resumes.
@@ -36,6 +36,7 @@ public final class Plan implements Iterable<DataFile>, AutoCloseable {
     private Set<String> toSkip = Set.of();
     private Response response;
     private @Nullable ActionReader lines;
+    private @Nullable CompactPlanReader batches;
     private long files;
     private int breaks;
     private boolean ended;
@@ -84,6 +85,20 @@ public final class Plan implements Iterable<DataFile>, AutoCloseable {
     }
 
     private @Nullable DataFile read() throws IOException {
+        if (batches == null
+                && lines == null
+                && PlanFormat.COMPACT_ARROW.mediaType().equals(response.header("Content-Type"))) {
+            batches = new CompactPlanReader(response.body());
+        }
+        DataFile file = batches == null ? readLine() : batches.next();
+        if (file == null) {
+            ended = true;
+            close();
+        }
+        return file;
+    }
+
+    private @Nullable DataFile readLine() throws IOException {
         if (lines == null) {
             lines = new ActionReader(response.body());
         }
@@ -98,8 +113,6 @@ public final class Plan implements Iterable<DataFile>, AutoCloseable {
                     "The plan ended after " + files + " files, but says that it has " + stated + ".");
         }
         lines.advance(); // Reaching the end of the body lets the connection be used again.
-        ended = true;
-        close();
         return null;
     }
 
@@ -113,6 +126,7 @@ public final class Plan implements Iterable<DataFile>, AutoCloseable {
     private void resume(IOException cause) {
         close();
         if (files > resumableFiles || ++breaks > MOST_BREAKS) {
+            requireNoDamage();
             throw new LedgerlineException(
                     ErrorCode.BUSY,
                     "The plan from " + response.url() + " was cut off after " + files + " files: " + cause.getMessage()
@@ -121,8 +135,22 @@ public final class Plan implements Iterable<DataFile>, AutoCloseable {
         }
         response = reopen.apply(version).response();
         lines = null;
+        batches = null;
         toSkip = new HashSet<>(returned);
         closed = false;
+    }
+
+    /** An Arrow reply cannot say why it broke off. If that was lasting damage, its repeat is refused, and names the object. */
+    private void requireNoDamage() {
+        try {
+            if (batches != null) {
+                reopen.apply(version).response().close();
+            }
+        } catch (LedgerlineException refusal) {
+            if (refusal.code() == ErrorCode.CORRUPT) {
+                throw refusal;
+            }
+        }
     }
 
     /** Reads all the remaining files into memory. */

@@ -132,10 +132,10 @@ public final class TableClient {
     }
 
     private Plan plan(PlanRequest request, boolean bounded) {
-        PlanReply first = planReply(request, PlanFormat.JSON_LINES);
+        PlanReply first = planReply(request, PlanFormat.COMPACT_ARROW);
         return new Plan(
                 first,
-                version -> withId(first.tableId()).planReply(request.at(At.version(version)), PlanFormat.JSON_LINES),
+                version -> withId(first.tableId()).planReply(request.at(At.version(version)), PlanFormat.COMPACT_ARROW),
                 bounded);
     }
 

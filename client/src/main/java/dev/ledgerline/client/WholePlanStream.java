@@ -51,7 +51,7 @@ final class WholePlanStream extends InputStream {
             case JSON_LINES ->
                 END_LINE.matcher(new String(tail, tail.length - tailLength, tailLength, UTF_8))
                         .find();
-            case ARROW ->
+            case ARROW, COMPACT_ARROW ->
                 Arrays.equals(tail, tail.length - ARROW_END.length, tail.length, ARROW_END, 0, ARROW_END.length);
         };
     }

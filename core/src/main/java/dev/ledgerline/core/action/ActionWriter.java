@@ -3,12 +3,12 @@ package dev.ledgerline.core.action;
 import static dev.ledgerline.core.action.JsonBuffer.literal;
 
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.StatisticsReader;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -29,12 +29,18 @@ public final class ActionWriter {
 
     private final ActionSchema schema;
     private final byte[] root;
+    private final StatsColumns chosen;
+    private @Nullable StatisticsReader statistics;
     private @Nullable StatsWriter statsWriter;
     private @Nullable EntryCursor cursor;
-    private @Nullable BlockReader blocks;
-    private @Nullable RowBatch wholeRows;
+    private @Nullable EntryBatch batch;
 
     public ActionWriter(TableDefinition table) {
+        this(table, StatsColumns.ALL);
+    }
+
+    public ActionWriter(TableDefinition table, StatsColumns chosen) {
+        this.chosen = chosen;
         schema = ActionSchema.of(table);
         root = literal(schema.root == null ? "" : ",\"root\":" + new JsonBuffer(64).string(schema.root));
     }
@@ -43,30 +49,26 @@ public final class ActionWriter {
      * Files as a scan plan lists them. Whether their commit changed data is no property of a file, so it is left out.
      */
     public void planAdds(EntryBatch files, boolean withStats, JsonBuffer out) {
-        if (withStats) {
-            for (EntryBatch.Stretch some : files.stretches()) {
-                addsWithStats(some.run(), RoaringBitmap.bitmapOf(files.ascendingRows(some)), RowBatch.DATA_CHANGE, out);
-            }
-            return;
+        adds(files, withStats ? readStats(files) : null, RowBatch.DATA_CHANGE, out);
+    }
+
+    /** The chosen statistics of these files, for {@link #stats}. Valid until the next call. */
+    public RowBatch readStats(EntryBatch files) {
+        if (statistics == null) {
+            statistics = new StatisticsReader(
+                    schema.streams.stream().filter(chosen::has).toList());
         }
-        int[] offsets = files.pathOffsets();
-        for (int i = 0; i < files.count(); i++) {
-            out.raw(ADD).string(files.pathBytes(), offsets[i], offsets[i + 1] - offsets[i]);
-            fileFields(files.size(i), files.modificationTime(i), files.flags(i) | RowBatch.DATA_CHANGE, out);
-            partitionValues(files.partitionValues(), files.partitionId(i), out);
-            out.raw(END);
-        }
+        return statistics.read(files);
     }
 
     public void planAdds(Run run, RoaringBitmap rows, boolean withStats, JsonBuffer out) {
-        EntryBatch files = new EntryBatch();
-        files.addRows(run, rows);
-        planAdds(files, withStats, out);
+        planAdds(batchOf(run, rows), withStats, out);
     }
 
     /** Adds as they were committed. */
     public void committedAdds(Run run, RoaringBitmap rows, JsonBuffer out) {
-        addsWithStats(run, rows, 0, out);
+        EntryBatch files = batchOf(run, rows);
+        adds(files, readStats(files), 0, out);
     }
 
     public void removes(Run run, RoaringBitmap rows, JsonBuffer out) {
@@ -82,13 +84,21 @@ public final class ActionWriter {
 
     /** One row of a batch as an add, with its statistics. */
     public void add(RowBatch rows, int row, JsonBuffer out) {
-        add(rows, row, 0, out);
+        BytesVector paths = rows.paths();
+        out.raw(ADD).string(paths.data(), paths.start(row), paths.length(row));
+        fileFields(
+                rows.sizes().get(row),
+                rows.modificationTimes().get(row),
+                (int) rows.flags().get(row),
+                out);
+        partitionValues(rows.partitionValues(), row, out);
+        endWithStats(rows, row, out);
     }
 
     /** Writes one row's {@code stats} object, or nothing and returns false if the row has no statistics. */
     public boolean stats(RowBatch rows, int row, JsonBuffer out) {
         if (statsWriter == null) {
-            statsWriter = new StatsWriter(schema);
+            statsWriter = new StatsWriter(schema, chosen);
         }
         return statsWriter.write(rows, row, out);
     }
@@ -98,27 +108,26 @@ public final class ActionWriter {
         return cursor;
     }
 
-    private void addsWithStats(Run run, RoaringBitmap rows, int extraFlags, JsonBuffer out) {
-        if (blocks == null || wholeRows == null) {
-            blocks = new BlockReader();
-            wholeRows = new RowBatch();
-        }
-        int[] chosen = rows.toArray();
-        wholeRows.clear();
-        blocks.readRows(run, chosen, 0, chosen.length, wholeRows);
-        for (int row = 0; row < chosen.length; row++) {
-            add(wholeRows, row, extraFlags, out);
+    private EntryBatch batchOf(Run run, RoaringBitmap rows) {
+        batch = batch == null ? new EntryBatch() : batch;
+        batch.clear(rows.getCardinality());
+        batch.addRows(run, rows);
+        return batch;
+    }
+
+    private void adds(EntryBatch files, @Nullable RowBatch stats, int extraFlags, JsonBuffer out) {
+        int[] offsets = files.pathOffsets();
+        for (int i = 0; i < files.count(); i++) {
+            out.raw(ADD).string(files.pathBytes(), offsets[i], offsets[i + 1] - offsets[i]);
+            fileFields(files.size(i), files.modificationTime(i), files.flags(i) | extraFlags, out);
+            partitionValues(files.partitionValues(), files.partitionId(i), out);
+            endWithStats(stats, i, out);
         }
     }
 
-    private void add(RowBatch rows, int row, int extraFlags, JsonBuffer out) {
-        BytesVector paths = rows.paths();
-        out.raw(ADD).string(paths.data(), paths.start(row), paths.length(row));
-        int flags = (int) rows.flags().get(row) | extraFlags;
-        fileFields(rows.sizes().get(row), rows.modificationTimes().get(row), flags, out);
-        partitionValues(rows.partitionValues(), row, out);
+    private void endWithStats(@Nullable RowBatch rows, int row, JsonBuffer out) {
         int beforeStats = out.size();
-        if (!stats(rows, row, out.raw(STATS))) {
+        if (rows != null && !stats(rows, row, out.raw(STATS))) {
             out.truncate(beforeStats);
         }
         out.raw(END);

@@ -50,6 +50,11 @@ public final class JsonBuffer {
         size = earlierSize;
     }
 
+    /** Takes in what the caller has put into {@link #array} after {@link #makeRoom}. */
+    public void extendTo(int laterSize) {
+        size = laterSize;
+    }
+
     public JsonBuffer raw(char ascii) {
         makeRoom(1);
         bytes[size++] = (byte) ascii;

@@ -28,8 +28,16 @@ public record RowSizes(long mostPartitionBytes, long mostStatsBytes, long emptyB
     private static final int NUMBER_BYTES = 24;
 
     public static RowSizes of(TableDefinition table, boolean withStats) {
-        List<Leaf> leaves = withStats ? table.leaves() : List.of();
-        long bytes = 0;
+        return of(table, StatsColumns.of(withStats));
+    }
+
+    public static RowSizes of(TableDefinition table, StatsColumns stats) {
+        List<Leaf> leaves = stats.isNone()
+                ? List.of()
+                : table.leaves().stream()
+                        .filter(leaf -> stats.hasLeaf(leaf.ordinal()))
+                        .toList();
+        long bytes = stats.isNone() ? 0 : NUMBER_BYTES;
         for (Leaf leaf : leaves) {
 
             bytes += STATISTICS_PER_LEAF * (leaf.name().getBytes(UTF_8).length + (long) PUNCTUATION_BYTES)

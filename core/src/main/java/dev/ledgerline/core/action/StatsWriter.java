@@ -6,7 +6,9 @@ import dev.ledgerline.core.action.ActionSchema.Section;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Vector;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a row's statistics, leaving out each missing one and each object that would be empty. Not thread-safe. */
@@ -17,12 +19,28 @@ final class StatsWriter {
 
     private final ActionSchema schema;
     private final Vector[] bySlot;
+    private final List<Printed> columns;
     private @Nullable RowBatch boundBatch;
     private int boundStreams;
 
-    StatsWriter(ActionSchema schema) {
+    /** A column that has something to print. Only a struct has members. */
+    private record Printed(Column column, List<Printed> members) {}
+
+    StatsWriter(ActionSchema schema, StatsColumns chosen) {
         this.schema = schema;
         bySlot = new Vector[schema.streams.size()];
+        columns = printed(schema.columns, chosen);
+    }
+
+    private List<Printed> printed(Group group, StatsColumns chosen) {
+        List<Printed> all = new ArrayList<>();
+        for (Column column : group.columns) {
+            List<Printed> members = column.members == null ? List.of() : printed(column.members, chosen);
+            if (column.members == null ? chosen.has(schema.streams.get(column.slot)) : !members.isEmpty()) {
+                all.add(new Printed(column, members));
+            }
+        }
+        return all;
     }
 
     boolean write(RowBatch rows, int row, JsonBuffer out) {
@@ -34,7 +52,7 @@ final class StatsWriter {
             out.raw(NUM_RECORDS).number(((LongVector) numRecords).get(row)).raw(',');
         }
         for (Section section : SECTIONS) {
-            writeGroup(section.key, schema.columns, section, row, out);
+            writeGroup(section.key, columns, section, row, out);
         }
         return endObject(start, start + 1, out);
     }
@@ -51,12 +69,13 @@ final class StatsWriter {
         }
     }
 
-    private void writeGroup(byte[] key, Group group, Section section, int row, JsonBuffer out) {
+    private void writeGroup(byte[] key, List<Printed> group, Section section, int row, JsonBuffer out) {
         int start = out.size();
         int firstMember = out.raw(key).raw('{').size();
-        for (Column column : group.columns) {
+        for (int i = 0; i < group.size(); i++) {
+            Column column = group.get(i).column;
             if (column.members != null) {
-                writeGroup(column.key, column.members, section, row, out);
+                writeGroup(column.key, group.get(i).members, section, row, out);
             } else {
                 writeLeaf(column, section, row, out);
             }

@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.action.ActionWriter;
-import dev.ledgerline.core.run.BlockReader;
+import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.RowBatch;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Writes files as one record batch of {@link ArrowFormat}'s schema, straight from the heap. */
@@ -19,15 +17,15 @@ final class ArrowEncoder implements PlanFormat.Encoder {
     private final ArrowText roots = new ArrowText();
     private final ArrowPartitions partitions;
     private final byte @Nullable [] root;
-    private final @Nullable StatsColumn stats;
+    private final @Nullable ArrowStats stats;
     private ByteBuffer sizes = ArrowFrames.allocate(0);
     private ByteBuffer modificationTimes = ArrowFrames.allocate(0);
 
-    ArrowEncoder(TableDefinition table, boolean withStats) {
+    ArrowEncoder(TableDefinition table, StatsColumns chosen) {
         this.partitions = new ArrowPartitions(
                 table.partitionColumns().stream().map(Field::name).toList());
         this.root = table.root() == null ? null : table.root().getBytes(UTF_8);
-        this.stats = withStats ? new StatsColumn(table) : null;
+        this.stats = chosen.isNone() ? null : new ArrowStats(table, chosen);
     }
 
     @Override
@@ -64,31 +62,6 @@ final class ArrowEncoder implements PlanFormat.Encoder {
             if (root != null) {
                 roots.add((files.flags(i) & RowBatch.EXTERNAL) == 0 ? null : root);
             }
-        }
-    }
-
-    /** Statistics as JSON text, as in Delta Lake's checkpoints. */
-    private static final class StatsColumn {
-        private final ArrowText texts = new ArrowText();
-        private final BlockReader blocks = new BlockReader();
-        private final RowBatch wholeRows = new RowBatch();
-        private final ActionWriter writer;
-
-        StatsColumn(TableDefinition table) {
-            this.writer = new ActionWriter(table);
-        }
-
-        ArrowText of(EntryBatch files) {
-            texts.start(files.count());
-            for (EntryBatch.Stretch some : files.stretches()) {
-                int[] chosen = files.ascendingRows(some);
-                wholeRows.clear();
-                blocks.readRows(some.run(), chosen, 0, chosen.length, wholeRows);
-                for (int i = some.from(); i < some.to(); i++) {
-                    texts.endValue(writer.stats(wholeRows, Arrays.binarySearch(chosen, files.row(i)), texts.bytes()));
-                }
-            }
-            return texts;
         }
     }
 }

@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.arrow.flatbuf.Buffer;
+import org.apache.arrow.flatbuf.DictionaryBatch;
 import org.apache.arrow.flatbuf.FieldNode;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
@@ -56,22 +57,39 @@ final class ArrowFrames {
         buffers.addAll(List.of(itsBuffers));
     }
 
-    /** Valid until the next batch ends. */
+    /** Makes the arrays so far the dictionary of the batch that follows. It replaces the last one. */
+    void endDictionary(int values) {
+        end(values, true);
+    }
+
+    /** With its dictionary, if it has one. Valid until the next message ends. */
     ByteBuffer endBatch(int rows) {
+        end(rows, false);
+        ByteBuffer messages = out.duplicate().flip();
+        out.clear();
+        return messages;
+    }
+
+    private void end(int rows, boolean isDictionary) {
         int bodyBytes =
                 buffers.stream().mapToInt(buffer -> aligned(buffer.remaining())).sum();
         flat.clear();
-        ByteBuffer metadata =
-                message(flat, MessageHeader.RecordBatch, describe(rows, bodyBytes), bodyBytes + HELD_BACK_BYTES);
+        int batch = describe(rows, bodyBytes);
+        ByteBuffer metadata = message(
+                flat,
+                isDictionary ? MessageHeader.DictionaryBatch : MessageHeader.RecordBatch,
+                isDictionary ? DictionaryBatch.createDictionaryBatch(flat, 0, batch, false) : batch,
+                bodyBytes + HELD_BACK_BYTES);
         int metadataBytes = aligned(metadata.remaining());
         int needed = HELD_BACK_BYTES + PREFIX_BYTES + metadataBytes + bodyBytes;
-        out = reuse(out, needed);
+        if (out.remaining() < needed) {
+            out = allocate(out.position() + needed + needed / 8).put(out.flip());
+        }
         out.putLong(0).putInt(CONTINUATION).putInt(metadataBytes);
         putAligned(metadata);
         buffers.forEach(this::putAligned);
         nodes.clear();
         buffers.clear();
-        return out.flip();
     }
 
     /** Flatbuffers are built back to front. */

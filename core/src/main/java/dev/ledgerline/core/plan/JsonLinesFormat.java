@@ -4,9 +4,10 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.RowSizes;
+import dev.ledgerline.core.action.StatsColumns;
 import java.nio.ByteBuffer;
 
-record JsonLinesFormat(TableDefinition table, long version, boolean withStats) implements PlanFormat {
+record JsonLinesFormat(TableDefinition table, long version, StatsColumns stats) implements PlanFormat {
     /** Growing by steps to a chunk's size would allocate three times as much. */
     private static final int EXPECTED_LINE_BYTES = 200;
 
@@ -17,12 +18,12 @@ record JsonLinesFormat(TableDefinition table, long version, boolean withStats) i
 
     @Override
     public Encoder newEncoder() {
-        ActionWriter writer = new ActionWriter(table);
+        ActionWriter writer = new ActionWriter(table, stats);
         JsonBuffer lines = new JsonBuffer(0);
         return files -> {
             lines.clear();
             lines.makeRoom(files.count() * EXPECTED_LINE_BYTES);
-            writer.planAdds(files, withStats, lines);
+            writer.planAdds(files, !stats.isNone(), lines);
             return lines.view();
         };
     }
@@ -34,6 +35,6 @@ record JsonLinesFormat(TableDefinition table, long version, boolean withStats) i
 
     @Override
     public RowSizes sizes() {
-        return RowSizes.of(table, withStats);
+        return RowSizes.of(table, stats);
     }
 }

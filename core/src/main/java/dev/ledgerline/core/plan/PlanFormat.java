@@ -2,6 +2,7 @@ package dev.ledgerline.core.plan;
 
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.RowSizes;
+import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.run.EntryBatch;
 import java.nio.ByteBuffer;
 
@@ -10,13 +11,26 @@ import java.nio.ByteBuffer;
  */
 public interface PlanFormat {
     /** One {@code add} line a file, then the {@code end} line. */
-    static PlanFormat jsonLines(TableDefinition table, long version, boolean withStats) {
-        return new JsonLinesFormat(table, version, withStats);
+    static PlanFormat jsonLines(TableDefinition table, long version, StatsColumns stats) {
+        return new JsonLinesFormat(table, version, stats);
     }
 
-    /** An Arrow IPC stream. */
+    static PlanFormat jsonLines(TableDefinition table, long version, boolean withStats) {
+        return jsonLines(table, version, StatsColumns.of(withStats));
+    }
+
+    /** An Arrow IPC stream whose columns are the fields of an {@code add}. */
+    static PlanFormat arrow(TableDefinition table, long version, StatsColumns stats) {
+        return new ArrowFormat(table, version, stats, false);
+    }
+
     static PlanFormat arrow(TableDefinition table, long version, boolean withStats) {
-        return new ArrowFormat(table, version, withStats);
+        return arrow(table, version, StatsColumns.of(withStats));
+    }
+
+    /** An Arrow IPC stream that gives what files have in common once a batch: see {@link PathTemplates}. */
+    static PlanFormat compactArrow(TableDefinition table, long version, StatsColumns stats) {
+        return new ArrowFormat(table, version, stats, true);
     }
 
     ByteBuffer header();

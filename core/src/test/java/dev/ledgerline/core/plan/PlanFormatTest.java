@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.store.CorruptException;
@@ -14,9 +15,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -24,6 +28,8 @@ import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlanFormatTest {
     private static final int FILES = 20_000;
@@ -88,7 +94,34 @@ class PlanFormatTest {
     }
 
     @Test
+    void soItDoesInACompactPlan() throws IOException {
+        List<JsonNode> rows = readArrow(fixture.chunks(null, compact(StatsColumns.ALL)));
+
+        assertThat(rows.size()).isEqualTo(FILES);
+        assertThat(new HashSet<>(rows).equals(committedAdds())).isTrue();
+    }
+
+    @Test
+    void aCompactPlanOfUuidsTakesUnder36BytesAFile() {
+        Random random = new Random(1);
+        fixture.add(IntStream.range(0, 20_000).mapToObj(number -> """
+                {"add":{"path":"day=2026-12-02/part-%s.parquet","size":9,"modificationTime":%d,"partitionValues":{"region":"a","day":"2026-12-02"}}}
+                """.formatted(
+                new UUID(random.nextLong(), random.nextLong()), 1_796_083_200_000L + random.nextInt(86_400_000))));
+
+        byte[] reply = PlannerFixture.joined(fixture.chunks("day = '2026-12-02'", compact(StatsColumns.NONE)));
+
+        assertThat(reply.length).isBetween(34 * 20_000, 36 * 20_000);
+    }
+
+    private PlanFormat compact(StatsColumns stats) {
+        return PlanFormat.compactArrow(fixture.table, 7, stats);
+    }
+
+    @Test
     void anEmptyPlanIsStillWhole() throws IOException {
+        assertThat(readArrow(fixture.chunks("FALSE", compact(StatsColumns.NONE))))
+                .isEmpty();
         assertThat(readArrow(fixture.chunks("FALSE", PlanFormat.arrow(fixture.table, 7, false))))
                 .isEmpty();
         assertThat(PlannerFixture.joined(fixture.chunks("FALSE", PlanFormat.jsonLines(fixture.table, 7, false))))
@@ -96,9 +129,11 @@ class PlanFormatTest {
                 .isEqualTo("{\"end\":{\"version\":7,\"files\":0}}\n");
     }
 
-    @Test
-    void anArrowReplyThatStopsAfterAnyChunkIsAnErrorToTheReader() {
-        List<byte[]> chunks = fixture.chunks(null, PlanFormat.arrow(fixture.table, 7, false));
+    @ParameterizedTest(name = "compact: {0}")
+    @ValueSource(booleans = {false, true})
+    void anArrowReplyThatStopsAfterAnyChunkIsAnErrorToTheReader(boolean isCompact) {
+        List<byte[]> chunks = fixture.chunks(
+                null, isCompact ? compact(StatsColumns.NONE) : PlanFormat.arrow(fixture.table, 7, false));
 
         assertThat(chunks).hasSizeGreaterThan(3);
         for (int sent = 0; sent < chunks.size(); sent++) {
@@ -142,14 +177,37 @@ class PlanFormatTest {
             assertThat(batch.getSchema().getCustomMetadata()).containsEntry("version", "7");
             while (reader.loadNextBatch()) {
                 for (int row = 0; row < batch.getRowCount(); row++) {
-                    rows.add(asAdd(batch, row));
+                    rows.add(asAdd(reader, row));
                 }
             }
         }
         return rows;
     }
 
-    private static JsonNode asAdd(VectorSchemaRoot batch, int row) throws IOException {
+    private static ObjectNode fromTemplate(ArrowStreamReader reader, int row) throws IOException {
+        VectorSchemaRoot batch = reader.getVectorSchemaRoot();
+        short id = (Short) batch.getVector("template").getObject(row);
+        ObjectNode add = (ObjectNode) Json.mapper()
+                .readTree(reader.lookup(0).getVector().getObject(id).toString());
+        byte[] rest = (byte[]) batch.getVector("rest").getObject(row);
+        StringBuilder path = new StringBuilder();
+        int used = 0;
+        for (JsonNode piece : add.get("path")) {
+            path.append(
+                    piece.isInt()
+                            ? HexFormat.of().formatHex(rest).substring(used, used + piece.intValue())
+                            : piece.asText(new String(rest, UTF_8)));
+            used += piece.intValue();
+        }
+        return add.put("path", path.toString())
+                .put("size", ((Long) batch.getVector("size").getObject(row)).intValue())
+                .put(
+                        "modificationTime",
+                        add.get("modificationTime").intValue()
+                                + (Integer) batch.getVector("timeOffset").getObject(row));
+    }
+
+    private static ObjectNode fromColumns(VectorSchemaRoot batch, int row) {
         ObjectNode add = Json.mapper()
                 .createObjectNode()
                 .put("path", batch.getVector("path").getObject(row).toString());
@@ -162,6 +220,12 @@ class PlanFormatTest {
             partition.put(((Map<?, ?>) entry).get("key").toString(), value == null ? null : value.toString());
         }
         assertThat(batch.getVector("root").isNull(row)).isTrue();
+        return add;
+    }
+
+    private static JsonNode asAdd(ArrowStreamReader reader, int row) throws IOException {
+        VectorSchemaRoot batch = reader.getVectorSchemaRoot();
+        ObjectNode add = batch.getVector("template") == null ? fromColumns(batch, row) : fromTemplate(reader, row);
         if (batch.getVector("stats") != null && !batch.getVector("stats").isNull(row)) {
             add.set(
                     "stats",

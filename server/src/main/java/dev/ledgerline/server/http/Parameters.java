@@ -1,9 +1,12 @@
 package dev.ledgerline.server.http;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -53,6 +56,19 @@ public final class Parameters {
 
     public @Nullable String optionalText(String name) {
         return values.get(name);
+    }
+
+    /** Names with commas between them, or a JSON array, which can hold any name. */
+    public @Nullable List<String> optionalNames(String name) {
+        String text = values.get(name);
+        if (text == null || !text.startsWith("[")) {
+            return text == null ? null : text.isEmpty() ? List.of() : List.of(text.split(",", -1));
+        }
+        try {
+            return Arrays.asList(Json.mapper().readValue(text, String[].class));
+        } catch (JsonProcessingException e) {
+            throw invalid(name, "names with commas between them, or a JSON array of names");
+        }
     }
 
     public String text(String name) {

@@ -31,7 +31,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 Route.of("describeMerge", "GET " + MERGE, Role.READ, this::describe),
                 Route.of("abandonMerge", "DELETE " + MERGE, Role.WRITE, this::abandon),
                 Route.of("commitMerge", "POST " + MERGE + "/commit", Role.WRITE, this::commit),
-                Route.of("readTask", "GET " + TASK + "?stats", Role.READ, this::readTask),
+                Route.of("readTask", "GET " + TASK + "?stats&statsColumns", Role.READ, this::readTask),
                 Route.of("putResult", "PUT " + TASK + "/result", Role.WRITE, this::putResult),
                 Route.of("renewLease", "POST " + TASK + "/lease", Role.WRITE, this::renewLease),
                 Route.of("lease", "POST /v1/leases", Role.WRITE, this::lease));
@@ -80,7 +80,10 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private void readTask(Exchange exchange) {
         int number = task(exchange);
         PlanReply reply = new PlanReply(
-                exchange, tables.ledger().planner(), exchange.query().flag("stats"));
+                exchange,
+                tables.ledger().planner(),
+                exchange.query().flag("stats"),
+                exchange.query().optionalNames("statsColumns"));
         exchange.runIn(lanes.tasks(), () -> {
             Table table = tables.open(exchange);
             reply.send(reader -> table.merges().reading(id(exchange), number, task -> {

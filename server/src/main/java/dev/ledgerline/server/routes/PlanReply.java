@@ -1,6 +1,7 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.plan.PlanFormat;
@@ -21,30 +22,39 @@ final class PlanReply {
     private final Exchange exchange;
     private final Planner planner;
     private final boolean stats;
-    private final boolean arrow;
+    private final @Nullable List<String> statsColumns;
+    private final String mediaType;
 
-    PlanReply(Exchange exchange, Planner planner, boolean stats) {
+    PlanReply(Exchange exchange, Planner planner, boolean stats, @Nullable List<String> statsColumns) {
         this.exchange = exchange;
         this.planner = planner;
         this.stats = stats;
-        this.arrow = exchange.headerNames(HttpHeader.ACCEPT, MediaTypes.ARROW);
+        this.statsColumns = statsColumns;
+        this.mediaType = exchange.headerNames(HttpHeader.ACCEPT, MediaTypes.COMPACT_ARROW)
+                ? MediaTypes.COMPACT_ARROW
+                : exchange.headerNames(HttpHeader.ACCEPT, MediaTypes.ARROW) ? MediaTypes.ARROW : MediaTypes.JSON_LINES;
     }
 
     /** The listing takes its sources from {@link #scan}. */
     void send(Listing listing) {
-        ListingReply.send(exchange, arrow ? MediaTypes.ARROW : MediaTypes.JSON_LINES, listing);
+        ListingReply.send(exchange, mediaType, listing);
     }
 
     Listing.Source scan(Table table, View view, @Nullable String where, TableDefinition columns, KeyRange range) {
         exchange.setHeader("Ledgerline-Version", view.version());
-        PlanFormat format = arrow
-                ? PlanFormat.arrow(view.definition(), view.version(), stats)
-                : PlanFormat.jsonLines(view.definition(), view.version(), stats);
+        StatsColumns chosen =
+                statsColumns == null ? StatsColumns.of(stats) : StatsColumns.named(statsColumns, view.definition());
+        PlanFormat format =
+                switch (mediaType) {
+                    case MediaTypes.COMPACT_ARROW -> PlanFormat.compactArrow(view.definition(), view.version(), chosen);
+                    case MediaTypes.ARROW -> PlanFormat.arrow(view.definition(), view.version(), chosen);
+                    default -> PlanFormat.jsonLines(view.definition(), view.version(), chosen);
+                };
         Listing.Source source = ScanSource.open(
                 table,
                 planner.parse(where, columns),
                 condition -> planner.scan(candidates(table, view, condition, range), condition, range, format));
-        return arrow && !exchange.hasChunks() ? new UnalignedPieces(source) : source;
+        return !mediaType.equals(MediaTypes.JSON_LINES) && !exchange.hasChunks() ? new UnalignedPieces(source) : source;
     }
 
     private List<MaskedRun> candidates(Table table, View view, Condition condition, KeyRange range) {

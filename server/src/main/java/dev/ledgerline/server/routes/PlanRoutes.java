@@ -45,7 +45,11 @@ record PlanRoutes(Tables tables, Admission lanes) {
     List<Route> routes() {
         String files = "/v1/tables/{table}/files";
         return List.of(
-                Route.of("plan", "GET " + files + "?where&version&timestamp&stats&from&to", Role.READ, this::get),
+                Route.of(
+                        "plan",
+                        "GET " + files + "?where&version&timestamp&stats&statsColumns&from&to",
+                        Role.READ,
+                        this::get),
                 Route.of("planByPost", "POST " + files, Role.READ, this::post),
                 Route.of("split", "POST /v1/tables/{table}/splits", Role.READ, this::split),
                 Route.of("explain", "POST /v1/tables/{table}/explain", Role.READ, this::explain));
@@ -57,7 +61,8 @@ record PlanRoutes(Tables tables, Admission lanes) {
                 .at(Tables.at(exchange))
                 .withStats(query.flag("stats"))
                 .within(new Split(query.optionalText("from"), query.optionalText("to")));
-        enqueue(exchange, request);
+        List<String> columns = query.optionalNames("statsColumns");
+        enqueue(exchange, columns == null ? request : request.withStatsColumns(columns));
     }
 
     private void post(Exchange exchange) {
@@ -85,7 +90,7 @@ record PlanRoutes(Tables tables, Admission lanes) {
     private void plan(Exchange exchange, PlanRequest request) {
         Table table = tables.open(exchange);
         KeyRange range = new KeyRange(request.from(), request.to());
-        PlanReply reply = new PlanReply(exchange, planner(), request.stats());
+        PlanReply reply = new PlanReply(exchange, planner(), request.stats(), request.statsColumns());
         reply.send(reader -> table.readingAhead(request.at(), view -> {
             Listing.Source scan = reply.scan(table, view, request.where(), view.definition(), range);
             reader.accept(

@@ -82,7 +82,7 @@ final class Analysts {
     }
 
     private void planLarge(RequestClass type, Query query, long dueMicros) {
-        session.plan(type, query, settings.arrow() ? PlanFormat.ARROW : PlanFormat.JSON_LINES, dueMicros);
+        session.plan(type, query, settings.arrow() ? PlanFormat.COMPACT_ARROW : PlanFormat.JSON_LINES, dueMicros);
     }
 
     private void audit(RandomGenerator random, long dueMicros) {

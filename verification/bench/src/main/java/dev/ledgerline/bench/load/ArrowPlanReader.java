@@ -14,12 +14,14 @@ import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.arrow.flatbuf.DictionaryBatch;
 import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.flatbuf.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a plan in Arrow's stream format, a batch at a time, and looks at its first two columns: path and size. */
+/** Reads a plan in Arrow's stream format, plain or compact, a batch at a time, and looks at paths and sizes. */
 public final class ArrowPlanReader {
     private static final int PATH_OFFSETS_BUFFER = 1;
     private static final int PATH_BYTES_BUFFER = 2;
@@ -64,10 +66,16 @@ public final class ArrowPlanReader {
         Pieces pieces = new Pieces();
         Message message = nextMessage(in);
         long firstBytesNanos = System.nanoTime();
+        CompactBatches compact = null;
         for (; message != null; message = nextMessage(in)) {
-            RecordBatch batch = (RecordBatch) message.header(new RecordBatch());
             ByteBuffer body = readBytes(in, Math.toIntExact(message.bodyLength()));
-            pieces.add(() -> fingerprint(batch, body));
+            if (message.headerType() == MessageHeader.DictionaryBatch) {
+                compact = new CompactBatches(((DictionaryBatch) message.header(new DictionaryBatch())).data(), body);
+            } else {
+                RecordBatch batch = (RecordBatch) message.header(new RecordBatch());
+                CompactBatches templates = compact;
+                pieces.add(() -> templates == null ? fingerprint(batch, body) : templates.fingerprint(batch, body));
+            }
         }
         if (in.read() >= 0) {
             throw new IOException("The plan goes on after its end marker.");

@@ -326,7 +326,7 @@ public final class Session implements AutoCloseable {
             }
         }
         try (InputStream plan = table.planBytes(request, format)) {
-            return format == PlanFormat.ARROW ? ArrowPlanReader.read(plan) : JsonPlanReader.read(plan);
+            return format != PlanFormat.JSON_LINES ? ArrowPlanReader.read(plan) : JsonPlanReader.read(plan);
         }
     }
 

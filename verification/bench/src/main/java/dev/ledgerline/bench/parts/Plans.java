@@ -73,10 +73,10 @@ public final class Plans {
         try (Cluster cluster = new Cluster(workspace, settings);
                 Session session = cluster.newSession(NO_LOAD)) {
             List<Observation> json = planDays(session, PlanFormat.JSON_LINES, 0);
-            List<Observation> arrow = planDays(session, PlanFormat.ARROW, DAYS_PLANNED);
+            List<Observation> arrow = planDays(session, PlanFormat.COMPACT_ARROW, DAYS_PLANNED);
             cluster.awaitIdle();
             List<Observation> warmJson = planDays(session, PlanFormat.JSON_LINES, 0);
-            List<Observation> warmArrow = planDays(session, PlanFormat.ARROW, DAYS_PLANNED);
+            List<Observation> warmArrow = planDays(session, PlanFormat.COMPACT_ARROW, DAYS_PLANNED);
             Timing.requireRight(session.history());
             return List.of(
                     Measure.JSON_FIRST_FILE.ofSeconds(firstFileSeconds(json)),
