@@ -13,6 +13,7 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.PlanFormat;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.command.Product;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -65,8 +66,7 @@ class PlanEncodingsTest {
 
     @BeforeEach
     void createTable() throws IOException {
-        table = client.table(name);
-        table.create(Json.mapper().readValue(SCHEMA, TableDefinition.class));
+        table = client.create(name, Json.mapper().readValue(SCHEMA, TableDefinition.class));
     }
 
     @Test

@@ -253,7 +253,7 @@ class FetchedEntriesTest {
 
     private static void prefetch(Run run, int... rows) {
         Prefetch prefetch = new Prefetch();
-        prefetch.addRows(run, RoaringBitmap.bitmapOf(rows), true);
+        prefetch.addRows(run, RoaringBitmap.bitmapOf(rows));
         prefetch.await();
     }
 

@@ -23,7 +23,7 @@ final class Backlog {
                 if (stretch instanceof OfRun rows) {
                     Selection selection = rows.cut();
                     selections.add(selection);
-                    prefetch.addRows(selection.run(), selection.rows(), withStats);
+                    prefetch.addRows(selection.run(), selection.rows());
                 }
             }
             prefetch.await();
@@ -31,9 +31,9 @@ final class Backlog {
         }
 
         /** Replaces the batch's content by all the files. */
-        void read(boolean withStats, IndexReader reader, EntryBatch into) {
+        void read(IndexReader reader, EntryBatch into) {
             into.clear(files);
-            open(withStats).forEach(selection -> into.addRows(selection.run(), selection.rows()));
+            open(false).forEach(selection -> into.addRows(selection.run(), selection.rows()));
             for (Stretch stretch : stretches) {
                 if (stretch instanceof OfIndex some) {
                     some.whole.read(some.run, some.skipped, some.skipped + some.count, reader, into);

@@ -33,7 +33,7 @@ public final class Scan implements AutoCloseable {
 
         ByteBuffer encode(Backlog.Piece piece) {
             PruneBuffers tools = context.borrowTools();
-            piece.read(policy.hasStatistics, tools.index, entries);
+            piece.read(tools.index, entries);
             context.returnTools(tools);
             return output.encode(entries);
         }
@@ -181,7 +181,9 @@ public final class Scan implements AutoCloseable {
 
     private void lend(Chunk chunk) {
         ByteBuffer bytes = Cores.await(chunk.bytes);
-        policy.noteBytesPerFile(bytes.remaining() / chunk.files);
+        // A compact reply can be far shorter than the paths that it is made from.
+        EntryBatch entries = chunk.encoder.entries;
+        policy.noteBytesPerFile(Math.max(bytes.remaining(), entries.pathOffsets()[entries.count()]) / chunk.files);
         lentEncoders.add(chunk.encoder);
         offer(bytes);
     }

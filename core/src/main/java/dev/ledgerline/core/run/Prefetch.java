@@ -51,8 +51,8 @@ public final class Prefetch {
         }
     }
 
-    /** The entries of these rows, and all their statistics if asked. */
-    public void addRows(Run run, RoaringBitmap rows, boolean withStats) {
+    /** The entries of these rows. */
+    public void addRows(Run run, RoaringBitmap rows) {
         if (!run.isRemote()) {
             return;
         }
