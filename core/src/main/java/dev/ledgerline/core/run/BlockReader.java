@@ -32,6 +32,11 @@ public final class BlockReader {
             return;
         }
         try {
+            if (part.footer.hasTiles() && part.footer.sectionOf(stream) >= 0) {
+                int first = part.blockFirstRow(block);
+                tiles.read(part, stream, first + from, first + to, into);
+                return;
+            }
             ByteSource in = part.openBlock(stream, block, sections);
             if (in == null) {
                 into.clear();
@@ -62,6 +67,9 @@ public final class BlockReader {
     public boolean mayOverlap(Part part, StreamId low, StreamId high, int block, long floor, long ceiling) {
         int rows = part.blockRows(block);
         try {
+            if (part.footer.hasTiles()) {
+                return tiles.mayOverlap(part, low, high, block, floor, ceiling);
+            }
             PackedNumbers lows = allPresent(part.openBlock(low, block, sections), rows);
             PackedNumbers highs = lows == null ? null : allPresent(part.openBlock(high, block, highSections), rows);
             return lows == null || highs == null || PackedNumbers.mayOverlap(lows, highs, rows, floor, ceiling);

@@ -16,8 +16,8 @@ final class Layout {
     static final int SEGMENT_ROWS = 4096;
     static final int SEGMENT_PAGES = SEGMENT_ROWS / PAGE_ROWS;
     static final int BLOCK_ROWS = 4096;
-    static final int TILE_ROWS = 16;
-    static final int BAND_COLUMNS = StreamId.MAX_COLUMNS;
+    static final int TILE_ROWS = 64;
+    static final int BAND_COLUMNS = 4;
     static final int PART_ROWS = 65_536;
     static final int MAX_PARTS = 1 << 20;
     static final int FLAG_BITS = 4;

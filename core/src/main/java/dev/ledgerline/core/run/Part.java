@@ -87,7 +87,9 @@ public final class Part {
         if (blockCount() == 1) {
             return remembered(section, () -> object.keep(section, () -> measure(stream)));
         }
-        return directory(section, stream).bounds();
+        return footer.hasTiles()
+                ? section(section, in -> Bounds.readFrom(in, stream.kind(), blockCount()))
+                : directory(section, stream).bounds();
     }
 
     Strip strip(int band, int row) {
@@ -117,7 +119,9 @@ public final class Part {
     /** Visits where a stream's block lies, if it is stored. */
     void visitBlock(StreamId stream, int block, Extents.Stretches visitor) {
         int section = footer.sectionOf(stream);
-        if (section >= 0) {
+        if (section >= 0 && footer.hasTiles()) {
+            forEachStrip(Band.numberOf(stream), block, strip -> strip.visit(visitor));
+        } else if (section >= 0) {
             blockExtents(section, stream).visit(blockCount() > 1 ? block : section, visitor);
         }
     }

@@ -67,7 +67,9 @@ final class PartPlan {
 
     /** Whether the slice's tiles can be copied: it is a whole, long block, and no row from elsewhere falls in between. */
     boolean staysWhole(BlockSlice slice) {
-        // Copying both copies is not built.
-        return false;
+        return slice.size() >= SHORTEST_KEPT_BLOCK
+                && slice.part().footer.hasTiles()
+                && slice.size() == slice.part().blockRows(slice.block())
+                && targetRows[slice.to() - 1] - firstTargetRow(slice) == slice.size() - 1;
     }
 }

@@ -1,7 +1,6 @@
 package dev.ledgerline.core.run;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,6 @@ final class PartWriter implements AutoCloseable {
     private final EntryWriter entries;
     private final Extents sections = new Extents(0);
     private final TileWriter tiles;
-    private final Map<Integer, Extents> columns = new HashMap<>();
 
     private int[] blockStarts = new int[2];
     private int blocks;
@@ -73,13 +71,6 @@ final class PartWriter implements AutoCloseable {
             if (count > 0) {
                 TileWriter.Rows rows = new TileWriter.Rows(block, first == blockStarts[block], first, count);
                 tiles.write(band, rows, order, from + first - firstRow);
-                for (int i = 0; i < band.codes.length; i++) {
-                    int at = from + first - firstRow;
-                    if (encoder.select(band.vectors[i], order, at, at + count) > 0) {
-                        encoder.write(band.vectors[i], out.section());
-                        out.endSection(columns.computeIfAbsent(band.codes[i], code -> new Extents(blocks)), block);
-                    }
-                }
             }
         }
     }
@@ -101,11 +92,7 @@ final class PartWriter implements AutoCloseable {
             // A lone block's bounds are not stored, which keeps small runs small.
             if (blocks > 1) {
                 entry.getValue().writeTo(blocks, encoder, out.section());
-                columns.get(entry.getKey()).writeTo(blocks, out.section());
                 out.endSection(sections, leading + stream);
-            } else {
-                Extents lone = columns.get(entry.getKey());
-                sections.set(leading + stream, lone.offset(0), lone.length(0));
             }
             codes[stream++] = entry.getKey();
         }

@@ -111,11 +111,11 @@ final class StreamMerger {
     }
 
     private void writeRows(PartWriter part, Band band, int firstRow, int endRow) {
-        int step = Layout.BLOCK_ROWS;
+        int step = Math.max(Layout.BLOCK_ROWS, Integer.highestOneBit(targets.length / STEPS_PER_PART));
         for (int from = firstRow; from < endRow; ) {
             pause.run();
             int to = Math.min(endRow, from + step);
-            if (gather(band, from, to, Long.MAX_VALUE)) {
+            if (gather(band, from, to, step > Layout.TILE_ROWS ? MOST_TEXT_BYTES : Long.MAX_VALUE)) {
                 part.writeBand(band, from, to, null, 0);
                 from = to;
             } else {

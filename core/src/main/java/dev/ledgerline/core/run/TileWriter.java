@@ -47,8 +47,7 @@ final class TileWriter {
 
     /** The values are at {@code order[from...]} of the band's vectors, or at {@code from...} without an order. */
     void write(Band band, Rows rows, int @Nullable [] order, int from) {
-        if (rows.tiles() > Long.SIZE
-                || (rows.tiles() > 1 && textBytes(band, order, from, from + rows.count) > MOST_TEXT_BYTES)) {
+        if (rows.tiles() > 1 && textBytes(band, order, from, from + rows.count) > MOST_TEXT_BYTES) {
             int half = rows.tiles() / 2 * Layout.TILE_ROWS;
             write(band, new Rows(rows.block, rows.startsBlock, rows.first, half), order, from);
             write(band, new Rows(rows.block, false, rows.first + half, rows.count - half), order, from + half);
