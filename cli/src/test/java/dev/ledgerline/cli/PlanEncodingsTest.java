@@ -147,7 +147,7 @@ class PlanEncodingsTest {
                     path,
                     DataFile.of(path, random.nextLong() >>> (1 + random.nextInt(63)))
                             .withModificationTime(
-                                    random.nextInt(8) == 0 ? random.nextLong() >> 20 : random.nextLong(3L << 31))
+                                    random.nextInt(8) == 0 ? random.nextLong() >>> 20 : random.nextLong(3L << 31))
                             .withPartitionValues(Collections.singletonMap(
                                     "depot", random.nextBoolean() ? null : "é\"" + random.nextInt(2)))
                             .withStats(random.nextBoolean() ? STATS : null));
