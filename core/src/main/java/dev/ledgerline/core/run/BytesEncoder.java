@@ -69,7 +69,7 @@ final class BytesEncoder {
                 firstRows[distinct++] = rows[i];
                 slots[slot] = distinct;
             }
-            valueIds[i] = slots[slot] - 1;
+            valueIds[i] = slots[slot] - 1L;
         }
         return distinct;
     }
@@ -95,7 +95,7 @@ final class BytesEncoder {
         }
         long last = length > Long.BYTES ? LittleEndian.getLong(data, start + length - Long.BYTES) : 0;
         long mixed = ShortBytes.firstWord(data, start, length) ^ Long.rotateLeft(last, 29);
-        return (int) ((mixed ^ mixed >>> Integer.SIZE) * 0x9E3779B97F4A7C15L >>> 40);
+        return (int) (((mixed ^ mixed >>> Integer.SIZE) * 0x9E3779B97F4A7C15L) >>> 40);
     }
 
     private void writeList(BytesVector values, int[] rows, int count, ByteSink out) {

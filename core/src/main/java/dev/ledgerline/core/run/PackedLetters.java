@@ -49,7 +49,7 @@ final class PackedLetters {
             long word = ShortBytes.firstWord(text, offset + at, length - at);
             long packed = 0;
             for (int i = GROUP - 1; i >= 0; i--) {
-                packed = packed << bits | ids[(int) (word >>> i * Byte.SIZE) & 0xFF];
+                packed = packed << bits | ids[(int) (word >>> (i * Byte.SIZE)) & 0xFF];
             }
             LittleEndian.putLong(out.bytes, out.size, packed);
             out.size += bits;
@@ -70,7 +70,7 @@ final class PackedLetters {
             long packed = LittleEndian.getLong(bytes, start + group * bits);
             long word = 0;
             for (int i = 0; i < GROUP; i++, packed >>>= bits) {
-                word |= (bytes[alphabet + ((int) packed & mask)] & 0xFFL) << i * Byte.SIZE;
+                word |= (bytes[alphabet + ((int) packed & mask)] & 0xFFL) << (i * Byte.SIZE);
             }
             LittleEndian.putLong(into, offset + group * GROUP, word);
         }
