@@ -91,6 +91,7 @@ class PlanEncodingsTest {
         cutting.createContext("/", exchange -> {
             exchange.getResponseHeaders().add("Content-Type", PlanFormat.COMPACT_ARROW.mediaType());
             exchange.getResponseHeaders().add("Ledgerline-Version", "1");
+            exchange.getResponseHeaders().add("Ledgerline-Table-Id", "one");
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(whole, 0, whole.length - missing.getAndSet(0));
             exchange.close();
