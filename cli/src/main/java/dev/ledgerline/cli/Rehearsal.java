@@ -6,6 +6,7 @@ import dev.ledgerline.server.CoordinatorConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Runs common commands against a throwaway coordinator on loopback. The launcher has the JVM record the classes that
@@ -34,7 +35,9 @@ public final class Rehearsal {
             Main.run("changes", "t", at, "--from", "0");
             Main.run("coordinator", "--help");
             Main.run("--help");
-            S3Rehearsal.run(folder.resolve("s3"));
+            if (List.of(arguments).contains("s3")) {
+                S3Rehearsal.run(folder.resolve("s3"));
+            }
         } finally {
             Folders.delete(folder);
         }
