@@ -1,6 +1,8 @@
 package dev.ledgerline.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.Periods;
@@ -10,7 +12,9 @@ import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.AtOptions;
 import dev.ledgerline.command.Counts;
 import dev.ledgerline.command.TextTable;
+import dev.ledgerline.core.memory.Sizes;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
@@ -27,7 +31,26 @@ final class DescribeCommand extends TableCommand {
     @Override
     void run(TableClient table) throws IOException {
         TableInfo info = table.describe(at.at());
-        output.print(info, () -> summary(info) + keys(table, info) + "\n" + columns(info));
+        IndexReport report = at.at().isNewest() ? table.indexes() : new IndexReport(0, List.of());
+        ObjectNode json = Json.mapper().valueToTree(info);
+        output.print(
+                json.putPOJO("indexes", report.indexes()),
+                () -> summary(info) + keys(table, info) + "\n" + columns(info) + indexes(report));
+    }
+
+    private static String indexes(IndexReport report) {
+        TextTable indexes = new TextTable().row("INDEX", "BUILT", "SIZE", "BECAUSE");
+        for (IndexReport.Column index : report.indexes()) {
+            long percent = index.pendingFiles() == 0
+                    ? 100
+                    : 100 * (report.liveFiles() - index.pendingFiles()) / report.liveFiles();
+            indexes.row(
+                    index.column(),
+                    percent + "%",
+                    Sizes.describe(index.storedBytes()),
+                    index.declared() ? "declared" : "used " + index.lastUsed());
+        }
+        return report.indexes().isEmpty() ? "" : "\n" + indexes;
     }
 
     private static TextTable summary(TableInfo info) {

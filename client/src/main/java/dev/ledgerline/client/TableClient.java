@@ -6,6 +6,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.KeySetInfo;
@@ -318,6 +319,11 @@ public final class TableClient {
     public long checkpoint(boolean full) {
         return routes.version(
                 routes.read("POST", "/checkpoints").query("full", full).lengthy());
+    }
+
+    /** The indexed columns, with their progress. */
+    public IndexReport indexes() {
+        return transport.send(routes.read("GET", "/indexes"), IndexReport.class);
     }
 
     public VerifyReport verify() {

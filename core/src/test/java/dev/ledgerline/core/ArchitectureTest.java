@@ -42,6 +42,7 @@ class ArchitectureTest {
             "replay",
             "sequence",
             "job",
+            "indexing",
             "checkpoint",
             "compaction",
             "fill",

@@ -4,6 +4,7 @@ import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.cleanup.Cleaner;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.fill.KeyFiller;
+import dev.ledgerline.core.indexing.IndexUpkeep;
 import dev.ledgerline.core.job.JobBoard;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
@@ -12,6 +13,7 @@ import java.util.function.LongSupplier;
 /** A sequencer's background work on one table. It outlives a term, so that renewing one loses no long compaction. */
 public record BackgroundJobs(
         JobBoard board,
+        IndexUpkeep indexing,
         Checkpointer checkpointer,
         Compactor compactor,
         Cleaner cleaner,
@@ -19,10 +21,12 @@ public record BackgroundJobs(
         SharedJob<Long> fullCheckpoint) {
     public static BackgroundJobs of(TableLog table, Planner planner, LongSupplier maxTailBytes) {
         JobBoard board = new JobBoard(table.storage());
-        Compactor compactor = new Compactor(table, planner, board);
+        IndexUpkeep indexing = new IndexUpkeep(table, planner, board);
+        Compactor compactor = new Compactor(table, indexing, board);
         Checkpointer checkpointer = new Checkpointer(table, maxTailBytes, compactor.previews(Compactor.Size.SMALL));
         return new BackgroundJobs(
                 board,
+                indexing,
                 checkpointer,
                 compactor,
                 new Cleaner(table),

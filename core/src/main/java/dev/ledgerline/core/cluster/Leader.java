@@ -11,6 +11,7 @@ import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Committer;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.fill.KeyFiller;
+import dev.ledgerline.core.indexing.IndexUpkeep;
 import dev.ledgerline.core.job.Grant;
 import dev.ledgerline.core.job.JobBoard;
 import dev.ledgerline.core.log.Entry;
@@ -105,6 +106,10 @@ public final class Leader {
     /** Returns whether there is such a task. */
     boolean renew(RunId job, int task) {
         return board().renew(job) || merges.renew(job, task);
+    }
+
+    public IndexUpkeep indexing() {
+        return jobs.indexing();
     }
 
     public JobBoard board() {

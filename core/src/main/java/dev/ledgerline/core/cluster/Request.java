@@ -161,6 +161,15 @@ public sealed interface Request {
         }
     }
 
+    /** The columns whose indexes a coordinator's plans have searched, and those whose they have lacked. */
+    record NoteIndexUse(List<String> used, List<String> missed) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            leader.indexing().noteUse(used, missed);
+            return Answer.of(NOTHING);
+        }
+    }
+
     record TakeLease() implements Request {
         @Override
         public Answer answer(Leader leader) {

@@ -3,15 +3,14 @@ package dev.ledgerline.core.compaction;
 import dev.ledgerline.core.checkpoint.Adoption;
 import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.checkpoint.Previews;
+import dev.ledgerline.core.indexing.IndexUpkeep;
 import dev.ledgerline.core.job.JobBoard;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Receipts;
 import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.memory.MemoryBudget;
-import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.replay.Relayout;
-import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Cores;
@@ -45,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries out what {@link CompactionPolicy} chooses, in two lanes so that small merges never wait for a large one. */
 public final class Compactor {
     /** A merge of more rows has a lane of its own, and goes to a worker if there is one. */
-    public static final long LARGE_ROWS = 300_000;
+    public static final long LARGE_ROWS = JobBoard.FEWEST_ROWS;
 
     /** A merge leaves hundreds of runs at once, and every plan pays for each until it is compacted. */
     private static final int JOBS_OFFERED_AT_ONCE = 8;
@@ -73,7 +72,7 @@ public final class Compactor {
 
     private final TableLog table;
     private final Storage storage;
-    private final Planner planner;
+    private final IndexUpkeep indexing;
     private final JobBoard board;
     private final Semaphore mergingHere = new Semaphore(1);
     private final Map<Size, Lock> lanes;
@@ -105,10 +104,10 @@ public final class Compactor {
         }
     }
 
-    public Compactor(TableLog table, Planner planner, JobBoard board) {
+    public Compactor(TableLog table, IndexUpkeep indexing, JobBoard board) {
         this.table = table;
         this.storage = table.storage();
-        this.planner = planner;
+        this.indexing = indexing;
         this.board = board;
         this.previews =
                 Map.of(Size.SMALL, new Previews(storage.platform()), Size.LARGE, new Previews(storage.platform()));
@@ -339,14 +338,11 @@ public final class Compactor {
     private Relayout mergeFiles(List<LiveRun> inputs, Cores.Priority priority) {
         long bornSlot = slot();
         Rewrite merged = IoClass.UPKEEP.call(() -> merge(inputs, bornSlot, priority));
-        List<MaskedRun> like = storage.open(table.head().peek().files());
+
         for (LiveRun output : merged.outputs()) {
             RunRef run = output.ref();
-            previews(Size.of(run.weight()))
-                    .show(
-                            run,
-                            () -> IoClass.FILL_AHEAD.run(
-                                    () -> planner.prepare(storage.runs().open(run), like)));
+            indexing.prepare(run);
+            previews(Size.of(run.weight())).show(run, () -> indexing.fetch(run));
         }
         return Relayout.ofFiles(bornSlot, merged);
     }

@@ -34,7 +34,12 @@ public final class ColumnIndex {
 
     /** The names of the index's other objects start with this and a dash. */
     public static String headName(RunId run, FacetStreams column) {
-        return run.objectName("index-" + column);
+        return prefixOf(run) + column;
+    }
+
+    /** How the names of all objects of a run's indexes start. */
+    public static String prefixOf(RunId run) {
+        return run.objectName("index-");
     }
 
     /**

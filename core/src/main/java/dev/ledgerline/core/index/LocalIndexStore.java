@@ -12,18 +12,15 @@ import dev.ledgerline.core.store.Upload;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The objects of indexes that only this process uses, as cache files of their runs. Any may vanish. Thread-safe. */
 final class LocalIndexStore implements Store {
     private final LocalDisk disk;
-    private final Consumer<CacheFile> onUse;
 
-    LocalIndexStore(LocalDisk disk, Consumer<CacheFile> onUse) {
+    LocalIndexStore(LocalDisk disk) {
         this.disk = disk;
-        this.onUse = onUse;
     }
 
     @Override
@@ -51,7 +48,7 @@ final class LocalIndexStore implements Store {
 
             @Override
             public void finish() {
-                onUse.accept(file);
+
                 kept = file.keepAs(keyOf(name));
                 requireRoom(kept);
             }
@@ -121,11 +118,7 @@ final class LocalIndexStore implements Store {
     }
 
     private @Nullable CacheFile fileOf(String name) {
-        CacheFile file = disk.findCacheFile(keyOf(name));
-        if (file != null) {
-            onUse.accept(file);
-        }
-        return file;
+        return disk.findCacheFile(keyOf(name));
     }
 
     private static String keyOf(String name) {

@@ -8,9 +8,6 @@ import java.util.List;
 public record Section(Run run, int firstRow, int endRow) {
     public static final int MOST_ROWS = 1 << 20;
 
-    /** Below this, reading the rows costs little more than opening an index. */
-    static final int FEWEST_INDEXED_ROWS = 1024;
-
     public static Section whole(Run run) {
         return new Section(run, 0, run.rows());
     }
@@ -29,7 +26,7 @@ public record Section(Run run, int firstRow, int endRow) {
     }
 
     public boolean isWorthIndexing() {
-        return rows() >= FEWEST_INDEXED_ROWS;
+        return Indexes.isWorthIndexing(run.ref());
     }
 
     public boolean isWhole() {

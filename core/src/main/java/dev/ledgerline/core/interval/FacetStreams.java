@@ -59,6 +59,11 @@ public final class FacetStreams {
                 .collect(Collectors.joining("-"));
     }
 
+    /** With keys of 64 bits if the values fit them, and then with the byte keys that some literals need. */
+    public static Stream<FacetStreams> variantsOf(Facet facet) {
+        return Stream.of(new FacetStreams(facet, false), new FacetStreams(facet, true));
+    }
+
     private static String kindName(@Nullable StreamId stream) {
         return stream == null ? "NONE" : stream.kind().toString();
     }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The background jobs that a table's sequencer offers to workers. Thread-safe. */
 public final class JobBoard {
+    /** A job over no more rows than this is done sooner than a worker would take it. */
+    public static final long FEWEST_ROWS = 300_000;
+
     /** Idle workers ask at least once a second. */
     private static final Duration WORKERS_ASK_WITHIN = Duration.ofSeconds(3);
 

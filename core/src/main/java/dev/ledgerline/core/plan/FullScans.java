@@ -1,21 +1,23 @@
 package dev.ledgerline.core.plan;
 
-import dev.ledgerline.core.index.Indexer;
-import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.StoreWaits;
 import dev.ledgerline.core.runtime.Trace;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the plans that read much for lack of an index. Each can use every core, so a few take turns. When more pile
- * up, they are arriving faster than scanning can answer them: they wait for the index instead, and every core builds
- * it. Thread-safe.
+ * up, they are arriving faster than scanning can answer them: if the index is being built, they wait for it
+ * instead. Thread-safe.
  */
+@SuppressWarnings("CollectionUndefinedEquality") // A build is told from another by its identity.
 final class FullScans {
     private static final int MOST_TAKING_TURNS = 4;
     /** A small coordinator admits too few plans to show a pile-up, but then the turn is never free. */
@@ -27,19 +29,18 @@ final class FullScans {
     private static final Duration POLL = Duration.ofMillis(5);
 
     private final Platform platform;
-    private final Indexer indexer;
+    private final Set<CompletableFuture<Void>> awaited = ConcurrentHashMap.newKeySet();
     private final Semaphore turn = new Semaphore(1, true);
     private final AtomicInteger scanning = new AtomicInteger();
     private volatile long busySinceNanos;
 
-    FullScans(Platform platform, Indexer indexer) {
+    FullScans(Platform platform) {
         this.platform = platform;
-        this.indexer = indexer;
     }
 
     boolean isCrowded() {
         int others = scanning.get();
-        return indexer.isAwaited()
+        return !awaited.isEmpty()
                 || others >= MOST_TAKING_TURNS
                 || (others > 0 && platform.nanoTime() - busySinceNanos > LONGEST_STREAK.toNanos());
     }
@@ -57,13 +58,19 @@ final class FullScans {
         }
     }
 
+    boolean isAwaited(@Nullable CompletableFuture<Void> build) {
+        return build != null && awaited.contains(build);
+    }
+
     /**
-     * Returns when the indexer has built, or given up on, all that it was asked for this facet.
+     * Returns when a column's build has ended or stalled.
      *
      * @throws IndexPending instead of waiting, if {@code mayPostpone}
      */
-    void awaitIndex(FacetStreams streams, boolean mayPostpone) {
-        CompletableFuture<Void> built = indexer.hurry(streams);
+    void awaitIndex(CompletableFuture<Void> built, boolean mayPostpone) {
+        if (awaited.add(built)) {
+            var unused = built.thenRun(() -> awaited.remove(built));
+        }
         if (mayPostpone && !built.isDone()) {
             throw new IndexPending(built);
         }

@@ -27,7 +27,7 @@ final class PlanContext {
         this.indexes = new Indexes(resources);
         this.indexer = new Indexer(resources, indexes);
         this.readAheadKibibytes = new Semaphore((int) (resources.memory().shareBytes(Use.PLAN) / 3 / 1024));
-        this.fullScans = new FullScans(resources.platform(), indexer);
+        this.fullScans = new FullScans(resources.platform());
     }
 
     PruneBuffers borrowTools() {

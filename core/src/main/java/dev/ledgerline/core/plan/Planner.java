@@ -4,13 +4,11 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.index.Section;
-import dev.ledgerline.core.interval.FacetStreams;
+import dev.ledgerline.core.index.Indexer;
+import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.run.Run;
-import dev.ledgerline.core.run.StreamId;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -20,7 +18,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Finds the live files that a condition cannot rule out. One serves all the tables of a process, and owns the column
- * indexes, which it builds in the background for the columns that plans ask for. Thread-safe.
+ * indexes that are open. Thread-safe.
  */
 public final class Planner implements AutoCloseable {
     /** The most ranges that a plan is cut into. */
@@ -136,26 +134,12 @@ public final class Planner implements AutoCloseable {
         return files.stream().mapToLong(MaskedRun::liveRows).sum();
     }
 
-    /**
-     * Gives a run that is about to join a table the indexes that the table's runs have, so that plans do not slow down
-     * when it does. Works on the caller's thread, giving way to urgent work, and never fails.
-     */
-    public void prepare(Run newRun, List<MaskedRun> like) {
-        if (Section.of(newRun).stream().anyMatch(Section::isWorthIndexing)) {
-            context.indexer.prepare(newRun, sectionsOf(like));
-        }
+    public Indexes indexes() {
+        return context.indexes;
     }
 
-    /** The streams that {@link #prepare} would read. */
-    public List<StreamId> streamsToPrepare(List<MaskedRun> like) {
-        return context.indexer.inUse(sectionsOf(like)).stream()
-                .flatMap(FacetStreams::all)
-                .distinct()
-                .toList();
-    }
-
-    private static List<Section> sectionsOf(List<MaskedRun> runs) {
-        return runs.stream().map(run -> Section.whole(run.run())).toList();
+    public Indexer indexer() {
+        return context.indexer;
     }
 
     /** Whether indexes are being built in the background. */
@@ -163,7 +147,7 @@ public final class Planner implements AutoCloseable {
         return context.indexer.isBuilding();
     }
 
-    /** Stops building indexes. Those that are finished stay on the local disk for the next process. */
+    /** Stops building indexes. */
     @Override
     public void close() {
         context.indexer.close();

@@ -3,7 +3,6 @@ package dev.ledgerline.core.plan;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.condition.Rule;
 import dev.ledgerline.core.index.Section;
-import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Prefetch;
 import dev.ledgerline.core.runtime.Cores;
@@ -15,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -47,7 +47,7 @@ final class Pruner implements AutoCloseable {
     private final List<PlanTerm> terms = new ArrayList<>();
     private final IdentityHashMap<Rule, PlanTerm> termsByRule = new IdentityHashMap<>();
     private final Map<Rule, KeyTerm> keyTerms = new LinkedHashMap<>();
-    private final List<Section> sections = new ArrayList<>();
+
     private final IndexUse indexUse;
     private final SearchRoom room;
     private final SectionPruner.Plan shared;
@@ -65,14 +65,14 @@ final class Pruner implements AutoCloseable {
         this.files = files;
         this.rule = condition.rule();
         this.range = range;
-        this.indexUse = new IndexUse(context.indexes, context.indexer);
+        this.indexUse = new IndexUse(context, files);
         indexUse.allow(context.fullScans.isCrowded() ? CROWDED_UNINDEXED_ROWS : URGENT_UNINDEXED_ROWS, false);
         this.room = new SearchRoom(context.resources.memory());
         this.shared = new SectionPruner.Plan(termsByRule, keyTerms, indexUse, room, this::giveWay);
         compileTerms(rule);
         for (int number = 0; number < files.size(); number++) {
             Section whole = Section.whole(files.get(number).run());
-            sections.add(whole);
+
             remaining.add(new Task(number, whole));
         }
     }
@@ -89,7 +89,6 @@ final class Pruner implements AutoCloseable {
             PlanTerm term = new PlanTerm((Rule.Term) node);
             terms.add(term);
             termsByRule.put(node, term);
-            context.indexer.noteUse(term.filter.streams());
         }
     }
 
@@ -156,9 +155,11 @@ final class Pruner implements AutoCloseable {
                 InlineIntervals tail = new InlineIntervals(termsByRule);
                 remaining.removeIf(task -> !tail.mayMatch(task.section.run(), rule));
             }
+            indexUse.open(terms);
             fetchIndexes();
             begun = true;
         }
+        indexUse.reportLacking();
         if (!isSmall()) {
             room.release();
         }
@@ -178,7 +179,7 @@ final class Pruner implements AutoCloseable {
 
     /** Returns false if no index is left that waiting might bring. */
     private boolean awaitIndex() {
-        FacetStreams wanted = indexUse.requestMostMissed(sections);
+        CompletableFuture<Void> wanted = indexUse.mostMissedBuild();
         if (wanted != null) {
             context.fullScans.awaitIndex(wanted, mayPostpone);
         }
@@ -246,10 +247,10 @@ final class Pruner implements AutoCloseable {
                 .toList();
     }
 
-    /** Only now asks for the indexes that the plan lacked, so that building them does not slow it. */
     @Override
     public void close() {
         room.release();
-        indexUse.requestLacking(sections);
+        indexUse.reportUsed(terms);
+        indexUse.reportLacking();
     }
 }

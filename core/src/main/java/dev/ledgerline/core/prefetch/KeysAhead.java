@@ -1,17 +1,13 @@
 package dev.ledgerline.core.prefetch;
 
 import dev.ledgerline.core.disk.LocalDisk;
-import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,24 +29,20 @@ final class KeysAhead {
 
     private KeysAhead() {}
 
-    /** Fetches those of the first few runs that have not been tried. Returns whether there were any. */
-    static boolean fetchSome(Storage storage, Stream<RunRef> wanted, Set<RunId> tried) {
+    /** Fetches those of the first few runs, and returns of how many. */
+    static int fetchSome(Storage storage, List<RunRef> wanted) {
         List<KeyObject> round = new ArrayList<>();
-        wanted.forEach(run -> {
-            if (run.hasKeys()
-                    && (round.isEmpty() || round.size() + run.keyObjects() <= OBJECTS_PER_ROUND)
-                    && tried.add(run.id())) {
-                IntStream.range(0, run.keyObjects()).forEach(number -> round.add(new KeyObject(run, number)));
+        int taken = 0;
+        for (RunRef run : wanted) {
+            if (taken > 0 && round.size() + run.keyObjects() > OBJECTS_PER_ROUND) {
+                break;
             }
-        });
-        AtomicInteger next = new AtomicInteger();
-        IoClass.FILL_AHEAD.run(
-                () -> storage.resources().cores().forEachBlocking(Math.min(round.size(), OBJECTS_AT_ONCE), fetcher -> {
-                    for (int i = next.getAndIncrement(); i < round.size(); i = next.getAndIncrement()) {
-                        fetch(storage, round.get(i));
-                    }
-                }));
-        return !round.isEmpty();
+            IntStream.range(0, run.keyObjects()).forEach(number -> round.add(new KeyObject(run, number)));
+            taken++;
+        }
+        IoClass.FILL_AHEAD.run(() ->
+                storage.resources().cores().forEachBlocking(round, OBJECTS_AT_ONCE, object -> fetch(storage, object)));
+        return taken;
     }
 
     private static void fetch(Storage storage, KeyObject object) {

@@ -2,12 +2,17 @@ package dev.ledgerline.core.prefetch;
 
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.index.Indexer;
+import dev.ledgerline.core.index.Indexes;
+import dev.ledgerline.core.indexing.CurrentColumns;
+import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.plan.Planner;
+import dev.ledgerline.core.prefetch.Wanted.Need;
+import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
-import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.DeadRows;
@@ -17,11 +22,9 @@ import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,9 +32,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares the runs that this process should hold with those that it has, and fetches what is missing: to the local disk
- * from a store with a block cache, and otherwise to the page cache. A plan of 600 scattered files would otherwise wait for
- * 600 requests or seeks. Only speed depends on it. One thread at a time in each lane.
+ * Compares the runs and indexes that this process should hold with those that it has, and fetches what is missing, the most
+ * useful bytes first: to the local disk from a store with a block cache, and otherwise to the page cache. It indexes the
+ * small runs itself. Only speed depends on it. One thread at a time in each lane.
  */
 public final class RunKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(RunKeeper.class);
@@ -39,13 +42,12 @@ public final class RunKeeper {
     /** A generous guess at an entry with its share of the filter. */
     private static final int ENTRY_BYTES = 48;
 
-    private static final int SMALL_RUNS_AT_ONCE = 16;
+    private static final int FETCHED_AT_ONCE = 16;
 
     /** A round lasts as long as its slowest request, and a merge's results come faster than short rounds could take them. */
-    private static final int RESULTS_PER_ROUND = 96;
+    private static final int SMALL_THINGS_PER_ROUND = 96;
 
-    /** A copy may have been evicted or found damaged, or room may have come free. */
-    private static final Duration LOOK_AGAIN_EVERY = Duration.ofSeconds(30);
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     /** Each has a thread of its own, so that a new small run waits neither for a large one nor for a merge's hundreds. */
     public enum Kind {
@@ -54,44 +56,31 @@ public final class RunKeeper {
         RESULTS
     }
 
-    /** How much of a run is wanted. */
-    private enum Need {
-        FILTERS,
-        ENTRIES,
-        ENTRIES_AND_INDEXES
-    }
-
-    private record Wanted(RunRef run, Need need) {}
-
-    /** What one lane holds. */
-    private static final class Holdings {
-        final Set<RunId> tried = ConcurrentHashMap.newKeySet();
-        final Set<RunId> local = ConcurrentHashMap.newKeySet();
-        final Set<RunId> keysTried = new HashSet<>();
-        List<Wanted> wanted = List.of();
-        long lookedNanos;
-    }
-
     private final TableLog table;
     private final Storage storage;
-    private final Planner planner;
+    private final Indexes indexes;
+    private final Indexer indexer;
     private final boolean isCached;
     private final UpcomingRuns upcoming;
-    private final Holdings small = new Holdings();
-    private final Holdings large = new Holdings();
-    private final Holdings results = new Holdings();
-
-    /** Runs from before this are indexed when plans ask, which takes every core. */
-    private volatile long firstSlot = Long.MAX_VALUE;
+    private final CurrentColumns columns;
+    private final Holdings small;
+    private final Holdings large;
+    private final Holdings results;
 
     private Set<DeadRows.Saved> loadedBitmaps = Set.of();
+    private List<FacetStreams> keptColumns = List.of();
 
     public RunKeeper(TableLog table, Planner planner, Router router, String self) {
         this.table = table;
         this.storage = table.storage();
-        this.planner = planner;
+        this.indexes = planner.indexes();
+        this.indexer = planner.indexer();
         this.isCached = storage.runs().isCached();
         this.upcoming = new UpcomingRuns(table, router, self);
+        this.columns = new CurrentColumns(table);
+        this.small = new Holdings(storage.platform());
+        this.large = new Holdings(storage.platform());
+        this.results = new Holdings(storage.platform());
     }
 
     /** Fetches a little of what is missing. Returns whether there was anything. */
@@ -99,7 +88,7 @@ public final class RunKeeper {
         TableState state = table.head().peek();
         if (lane == Kind.SMALL) {
             loadBitmaps(state);
-            firstSlot = state.exists() ? Math.min(firstSlot, state.slot()) : firstSlot;
+            forgetLapsed(state);
         }
         Holdings holdings =
                 switch (lane) {
@@ -107,143 +96,208 @@ public final class RunKeeper {
                     case LARGE -> hold(lane, large, runsOfSize(Compactor.Size.LARGE, large, state));
                     case RESULTS -> hold(lane, results, resultsOfMerges(state));
                 };
-        List<Wanted> missing = holdings.wanted.stream()
-                .filter(each -> !holdings.tried.contains(each.run.id()))
-                .limit(lane == Kind.RESULTS ? RESULTS_PER_ROUND : SMALL_RUNS_AT_ONCE)
+        if (indexes.hasSuspects()) {
+            holdings.makeDue(this::isSuspect);
+        }
+        List<Wanted> missing = holdings.due(each -> isCached || !each.columns().isEmpty())
+                .limit(SMALL_THINGS_PER_ROUND)
                 .toList();
         if (missing.isEmpty()) {
-            return isCached
-                    && KeysAhead.fetchSome(storage, holdings.wanted.stream().map(Wanted::run), holdings.keysTried);
+            return false;
         }
-        List<Wanted> together = missing.stream()
-                .takeWhile(each -> isCached && Runs.isSmall(each.run))
-                .toList();
-        // Plans are asking for a small live run already, and would only fetch it themselves. So would a merge's commit.
-        IoClass ioClass = lane != Kind.LARGE && !together.isEmpty() ? IoClass.FOREGROUND : IoClass.FILL_AHEAD;
-        ioClass.run(() -> fetch(together.isEmpty() ? missing.subList(0, 1) : together, holdings, state));
+        if (missing.get(0).need() == Need.KEYS) {
+            int fetched = KeysAhead.fetchSome(
+                    storage, missing.stream().map(Wanted::run).toList());
+            missing.subList(0, fetched).forEach(each -> holdings.note(each, true));
+        } else {
+            fetchSome(missing, holdings);
+        }
         return true;
+    }
+
+    /** Fetches the first, and those like it that follow. */
+    private void fetchSome(List<Wanted> missing, Holdings holdings) {
+        Wanted first = missing.get(0);
+        List<Wanted> together = missing.stream()
+                .takeWhile(each -> each.need() == first.need() && isSmall(each) == isSmall(first))
+                .limit(isSmall(first) ? SMALL_THINGS_PER_ROUND : first.need() == Need.INDEX ? FETCHED_AT_ONCE : 1)
+                .toList();
+        // Plans are asking for the small things already, and would only fetch them themselves. So would a merge's
+        // commit.
+        IoClass ioClass = isSmall(first) ? IoClass.FOREGROUND : IoClass.FILL_AHEAD;
+        Lock oneCore = storage.platform().newLock();
+        ioClass.run(
+                () -> storage.resources().cores().forEachBlocking(together, isCached ? FETCHED_AT_ONCE : 1, each -> {
+                    boolean succeeded = false;
+                    try {
+                        succeeded = fetch(each, holdings, oneCore);
+                    } finally {
+                        holdings.note(each, succeeded);
+                    }
+                }));
+    }
+
+    private static boolean isSmall(Wanted wanted) {
+        return wanted.need() == Need.HEAD || (wanted.need() != Need.INDEX && Runs.isSmall(wanted.run()));
     }
 
     /** Whether a live run's paths and filters have been fetched. For any thread. */
     public boolean isLocal(RunId run) {
-        return small.local.contains(run) || large.local.contains(run);
+        return small.hasEntries(run) || large.hasEntries(run);
     }
 
     /** Whether the paths of a run among the results of open merges can be read without a request. For any thread. */
     public boolean hasResult(RunId run) {
-        return !isCached || results.local.contains(run);
+        return !isCached || results.hasEntries(run);
     }
 
     /** The rows, dead or alive, of the runs whose paths have yet to be fetched, or found no room. */
     public long coldRows(TableState state) {
         return liveRuns(state)
-                .filter(run -> !isLocal(run.id()))
+                .filter(run -> wantsEntries(state) && !isLocal(run.id()))
                 .mapToLong(RunRef::rows)
                 .sum();
     }
 
-    /** The live runs and the next output of a compaction, smallest first. Then what a sequencer would ask about keys. */
+    /** For each column of which the store lacks indexes, how many. For any thread. */
+    Map<FacetStreams, Long> runsLackingIndexes() {
+        return Stream.concat(small.failed(), large.failed())
+                .filter(each -> each.need() == Need.HEAD)
+                .collect(Collectors.groupingBy(Wanted::column, Collectors.counting()));
+    }
+
+    /** Of the live runs and the next output of a compaction, smallest first, and what a sequencer would ask about keys. */
     private List<Wanted> runsOfSize(Compactor.Size size, Holdings holdings, TableState state) {
-        List<Wanted> wanted = new ArrayList<>();
-        RunRef next = upcoming.next(size, state, holdings.tried::contains);
-        Stream.concat(liveRuns(state).filter(run -> Compactor.Size.of(run.weight()) == size), Stream.ofNullable(next))
+        RunRef next = upcoming.next(size, state, holdings::hasTried);
+        List<RunRef> runs = Stream.concat(
+                        liveRuns(state).filter(run -> Compactor.Size.of(run.weight()) == size), Stream.ofNullable(next))
                 .sorted(Comparator.comparingInt(RunRef::rows))
-                .forEach(run -> wanted.add(new Wanted(
-                        run,
-                        run.equals(next) || run.id().bornSlot() >= firstSlot
-                                ? Need.ENTRIES_AND_INDEXES
-                                : Need.ENTRIES)));
-        state.layout().keys().stream()
-                .map(DatedRun::ref)
-                .filter(run -> isCached && !run.isInline() && Compactor.Size.of(run.rows()) == size)
-                .forEach(run -> wanted.add(new Wanted(run, Need.FILTERS)));
+                .toList();
+        List<Wanted> wanted = new ArrayList<>();
+        storedIndexes(runs, Need.HEAD).forEach(wanted::add);
+        runs.stream()
+                .map(this::entriesOf)
+                .filter(each -> !each.columns().isEmpty() || wantsEntries(state))
+                .forEach(wanted::add);
+        if (isCached) {
+            state.layout().keys().stream()
+                    .map(DatedRun::ref)
+                    .filter(run -> !run.isInline() && Compactor.Size.of(run.rows()) == size)
+                    .forEach(run -> wanted.add(new Wanted(run, Need.FILTERS, List.of())));
+            storedIndexes(runs, Need.INDEX).forEach(wanted::add);
+            keysOf(runs).forEach(wanted::add);
+        }
         return wanted;
+    }
+
+    /** One column after another, since a plan waits for the store if any run's index is not here. */
+    private Stream<Wanted> storedIndexes(List<RunRef> runs, Need need) {
+        return columns.get().stream()
+                .flatMap(column ->
+                        runs.stream().filter(Indexes::areStored).map(run -> new Wanted(run, need, List.of(column))));
+    }
+
+    private static Stream<Wanted> keysOf(List<RunRef> runs) {
+        return runs.stream().filter(RunRef::hasKeys).map(run -> new Wanted(run, Need.KEYS, List.of()));
+    }
+
+    private Wanted entriesOf(RunRef files) {
+        return new Wanted(
+                files,
+                Need.ENTRIES,
+                Indexes.isWorthIndexing(files) && !Indexes.areStored(files) ? columns.get() : List.of());
     }
 
     /** They all become live at once, and most were handed in at other coordinators. Only the commit reads the removes. */
     private List<Wanted> resultsOfMerges(TableState state) {
-        boolean leads = table.head().leads(state);
-        return !isCached
+        boolean readsRemoves = isCached && table.head().leads(state);
+        return !isCached && columns.get().isEmpty()
                 ? List.of()
                 : upcoming.results(state).stream()
-                        .flatMap(result -> Stream.concat(
-                                result.adds().stream().map(run -> new Wanted(run, Need.ENTRIES_AND_INDEXES)),
-                                result.removes().stream()
-                                        .filter(run -> leads)
-                                        .map(run -> new Wanted(run, Need.ENTRIES))))
+                        .flatMap(result -> Stream.of(
+                                        storedIndexes(result.adds(), Need.HEAD),
+                                        result.adds().stream().map(this::entriesOf),
+                                        result.removes().stream()
+                                                .filter(run -> readsRemoves)
+                                                .map(run -> new Wanted(run, Need.ENTRIES, List.of())),
+                                        storedIndexes(isCached ? result.adds() : List.of(), Need.INDEX),
+                                        keysOf(isCached ? result.adds() : List.of()))
+                                .flatMap(some -> some))
+                        .sorted(Comparator.comparing(Wanted::need))
                         .toList();
     }
 
-    /** None if they would crowd the page cache. Its size is not known, so the cap stands in for that of the machine. */
-    private Stream<RunRef> liveRuns(TableState state) {
-        boolean fits = isCached
+    private static Stream<RunRef> liveRuns(TableState state) {
+        return state.files().refs().stream().filter(run -> !run.isInline());
+    }
+
+    /** Not if they would crowd the page cache. Its size is not known, so the cap stands in for that of the machine. */
+    private boolean wantsEntries(TableState state) {
+        return isCached
                 || state.files().liveFiles() * ENTRY_BYTES
                         <= storage.resources().disk().capBytes() / 2;
-        return fits ? state.files().refs().stream().filter(run -> !run.isInline()) : Stream.empty();
     }
 
     /** Has the disk hold what belongs to the wanted runs, and forgets the others. */
     private Holdings hold(Kind lane, Holdings holdings, List<Wanted> wanted) {
-        if (!wanted.equals(holdings.wanted)) {
-            holdings.wanted = wanted;
-            Set<RunId> ids = wanted.stream().map(each -> each.run.id()).collect(Collectors.toSet());
+        if (holdings.want(wanted)) {
             storage.resources()
                     .disk()
                     .hold(
                             storage.store().location() + " " + lane,
-                            ids.stream().map(RunId::toString).collect(Collectors.toSet()));
-            holdings.tried.retainAll(ids);
-            holdings.keysTried.retainAll(ids);
-            holdings.local.retainAll(ids);
-        }
-        long now = storage.platform().nanoTime();
-        if (isCached && now - holdings.lookedNanos >= LOOK_AGAIN_EVERY.toNanos()) {
-            holdings.lookedNanos = now;
-            holdings.tried.clear();
-            holdings.keysTried.clear();
+                            holdings.runs().stream().map(RunId::toString).collect(Collectors.toSet()));
         }
         return holdings;
     }
 
-    /** A small run brings the columns that are to be indexed with it. */
-    private void fetch(List<Wanted> missing, Holdings holdings, TableState state) {
-        List<StreamId> indexed = isCached ? planner.streamsToPrepare(storage.open(state.files())) : List.of();
-        AtomicInteger next = new AtomicInteger();
-        Lock oneCore = storage.platform().newLock();
-        storage.resources().cores().forEachBlocking(Math.min(missing.size(), SMALL_RUNS_AT_ONCE), fetcher -> {
-            for (int i = next.getAndIncrement(); i < missing.size(); i = next.getAndIncrement()) {
-                if (fetch(missing.get(i), holdings, indexed)) {
-                    oneCore.lock();
-                    try {
-                        IndexAhead.ahead(storage, planner, state, List.of(missing.get(i).run));
-                    } finally {
-                        oneCore.unlock();
-                    }
-                }
-            }
-        });
+    private boolean isSuspect(Wanted wanted) {
+        return wanted.columns().stream()
+                .anyMatch(column -> indexes.isSuspect(storage.runs().open(wanted.run()), column));
     }
 
-    /** Returns whether the run is to be indexed now. */
-    private boolean fetch(Wanted wanted, Holdings holdings, List<StreamId> indexed) {
-        RunRef ref = wanted.run;
-        Runs runs = storage.runs();
-        boolean toIndex = wanted.need == Need.ENTRIES_AND_INDEXES && !holdings.local.contains(ref.id());
-        holdings.tried.add(ref.id());
+    /** Returns whether it is at hand now. */
+    private boolean fetch(Wanted wanted, Holdings holdings, Lock oneCore) {
+        Run run = storage.runs().open(wanted.run());
         try {
-            boolean fits = wanted.need == Need.FILTERS
-                    ? runs.fetchFilters(ref)
-                    : runs.fetchEntries(ref, wanted.need == Need.ENTRIES ? List.of() : indexed);
-            if (!fits) {
-                holdings.local.remove(ref.id());
-                return false;
-            }
-            holdings.local.add(ref.id());
-            return toIndex;
+            wanted.columns().stream()
+                    .filter(column -> indexes.isSuspect(run, column))
+                    .forEach(column -> indexes.check(run, column));
+            return switch (wanted.need()) {
+                case HEAD -> indexes.open(run, wanted.column()) != null;
+                case ENTRIES -> fetchEntries(run, wanted.columns(), holdings, oneCore);
+                case KEYS -> throw new IllegalArgumentException("Keys are fetched by object.");
+                case FILTERS -> storage.runs().fetchFilters(run.ref());
+                case INDEX -> indexes.keepLocally(run, wanted.column());
+            };
         } catch (CorruptException e) {
             // It may have been cleaned up by now. Whoever needs the object deals with its loss.
             LOG.debug("Not fetching ahead: {}", e.detail());
             return false;
+        }
+    }
+
+    private boolean fetchEntries(Run run, List<FacetStreams> indexed, Holdings holdings, Lock oneCore) {
+        boolean fits = storage.runs()
+                .fetchEntries(
+                        run.ref(),
+                        indexed.stream().flatMap(FacetStreams::all).distinct().toList());
+        holdings.noteEntries(run.ref().id(), fits);
+        oneCore.lock();
+        try {
+            indexed.stream().filter(column -> fits).forEach(column -> indexer.build(run, column, PATIENCE));
+        } finally {
+            oneCore.unlock();
+        }
+        return fits;
+    }
+
+    private void forgetLapsed(TableState state) {
+        List<FacetStreams> before = keptColumns;
+        keptColumns = columns.get();
+        for (FacetStreams column : before) {
+            if (!keptColumns.contains(column)) {
+                liveRuns(state).forEach(run -> indexes.forget(storage.runs().open(run), column));
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package dev.ledgerline.core.run;
 import dev.ledgerline.core.keys.KeyIndex;
 import dev.ledgerline.core.keys.RunKeys;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -59,6 +60,16 @@ public final class Run {
 
     public RunRef ref() {
         return ref;
+    }
+
+    /** Where a stored run lies. */
+    public Store store() {
+        return ((StoredObject) object(0)).store;
+    }
+
+    /** That store's location, which costs nothing to ask for. */
+    public String location() {
+        return ((StoredObject) object(0)).location;
     }
 
     public int rows() {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A part or manifest in a store. What is decoded from it lives in the process's cache. */
 final class StoredObject extends RunObject {
-    private final Store store;
-    private final String location;
+    final Store store;
+    final String location;
     private final @Nullable Cache cache;
     /** Made on first use, which a look-up in the cache does not need. A race does no harm. */
     private @Nullable String name;

@@ -2,9 +2,13 @@ package dev.ledgerline.core.runtime;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
@@ -33,6 +37,16 @@ public interface Cores extends AutoCloseable {
 
     /** Like {@link #forEach}, for jobs that mostly wait for the store. */
     void forEachBlocking(int count, IntConsumer job);
+
+    /** The same for each of {@code items}, in their order, and at most {@code atOnce} at a time. */
+    default <T> void forEachBlocking(List<T> items, int atOnce, Consumer<T> job) {
+        Queue<T> left = new ConcurrentLinkedQueue<>(items);
+        forEachBlocking(Math.min(atOnce, items.size()), thread -> {
+            for (T item = left.poll(); item != null; item = left.poll()) {
+                job.accept(item);
+            }
+        });
+    }
 
     /**
      * Runs a job on the caller, once it has a {@linkplain Turns turn}. Hundreds of request threads that all compute would

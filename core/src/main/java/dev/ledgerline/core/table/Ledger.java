@@ -252,6 +252,14 @@ public final class Ledger implements AutoCloseable {
         return forEachTable(TableMaintenance::fillKeys);
     }
 
+    /** Reports which indexes plans use, and builds some of those that are missing. Returns whether it built any. */
+    public boolean indexDue() {
+        return forEachTable(maintenance -> {
+            maintenance.reportIndexUse();
+            return maintenance.index();
+        });
+    }
+
     /** Fetches a few runs ahead of need for each table. Returns whether there was any. */
     public boolean warmDue() {
         boolean worked = false;

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.catalog.Binding;
@@ -12,9 +13,11 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.cluster.SharedJob;
 import dev.ledgerline.core.cluster.WorkerLeases;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.indexing.IndexProgress;
 import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.plan.Planner;
+import dev.ledgerline.core.prefetch.IndexReporter;
 import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.Feed;
@@ -26,6 +29,7 @@ import dev.ledgerline.core.state.Identity;
 import dev.ledgerline.core.state.StateSize;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.verify.IndexCheck;
 import dev.ledgerline.core.verify.Verifier;
 import java.time.Duration;
 import java.util.Optional;
@@ -75,10 +79,20 @@ final class OpenTable {
         RollCall.attach(table, roster, router::callRoll);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
         this.earlyLookup = new EarlyLookup(table, keeper::isLocal);
-        this.maintenance = new TableMaintenance(root, table, currentLeader, router, feed, recovery, keeper, peers);
+        this.maintenance = new TableMaintenance(
+                root,
+                table,
+                currentLeader,
+                router,
+                feed,
+                recovery,
+                keeper,
+                new IndexReporter(table, planner, router, keeper),
+                peers);
         this.leases = new WorkerLeases(table, router, recovery);
-        this.verification =
-                new SharedJob<>(resources.platform(), () -> IoClass.UPKEEP.call(() -> Verifier.verify(table)));
+        this.verification = new SharedJob<>(
+                resources.platform(),
+                () -> IoClass.UPKEEP.call(() -> IndexCheck.addTo(Verifier.verify(table), table, planner.indexes())));
     }
 
     String name() {
@@ -134,6 +148,10 @@ final class OpenTable {
                 + known.bytes
                 + StateSize.ofChangingParts(state)
                 + (leader == null ? 0 : leader.merges().retainedBytes());
+    }
+
+    IndexReport indexes(TableState state) {
+        return IndexProgress.of(state, table.storage(), planner.indexes());
     }
 
     VerifyReport verify() {

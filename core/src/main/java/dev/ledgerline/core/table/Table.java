@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
@@ -266,6 +267,11 @@ public final class Table {
      */
     public long checkpoint(boolean full) {
         return resolved().shared.router().send(new Request.Checkpoint(full));
+    }
+
+    /** The indexed columns of the newest version, with their progress. */
+    public IndexReport indexes() {
+        return serving(on -> on.shared.indexes(on.table.current()));
     }
 
     public CommitView commitAt(long version) {

@@ -10,6 +10,7 @@ import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.cluster.SequencerWatch;
 import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.prefetch.IndexReporter;
 import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.NotSequencerException;
@@ -44,6 +45,7 @@ final class TableMaintenance {
     private final Feed feed;
     private final Recovery recovery;
     private final RunKeeper keeper;
+    private final IndexReporter reporter;
     private final boolean hasPeers;
     private final SequencerWatch watch;
     private final Map<String, Long> notBeforeNanos = new ConcurrentHashMap<>();
@@ -63,6 +65,7 @@ final class TableMaintenance {
             Feed feed,
             Recovery recovery,
             RunKeeper keeper,
+            IndexReporter reporter,
             Peers peers) {
         this.root = root;
         this.table = table;
@@ -71,6 +74,7 @@ final class TableMaintenance {
         this.feed = feed;
         this.recovery = recovery;
         this.keeper = keeper;
+        this.reporter = reporter;
         this.hasPeers = !peers.self().isEmpty();
         this.auditedNanos = table.storage().platform().nanoTime();
         this.watch = new SequencerWatch(table, router, peers);
@@ -94,6 +98,18 @@ final class TableMaintenance {
     /** Returns whether there was work. */
     boolean fillKeys() {
         return ifLeading("filling of keys", leader -> leader.keyFiller().runDue());
+    }
+
+    /** Returns whether there was work. */
+    boolean index() {
+        return ifLeading("indexing", leader -> leader.indexing().runDue());
+    }
+
+    void reportIndexUse() {
+        round("report on indexes", () -> {
+            reporter.runDue();
+            return true;
+        });
     }
 
     /** Keeps up with the log, so that the next request finds little to catch up on. */

@@ -5,6 +5,8 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.indexing.IndexedColumn;
+import dev.ledgerline.core.log.AdoptedColumn;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.SteadyClock;
@@ -76,6 +78,14 @@ public final class TableSeeder {
                         null,
                         null)));
         table.maintenance().checkpoint();
+    }
+
+    /** Logs that plans have just used these columns. The caller stores the indexes of the runs that it has written. */
+    public void adopt(List<IndexedColumn> columns) {
+        List<AdoptedColumn> adopted = columns.stream()
+                .map(column -> new AdoptedColumn(column.id(), clock.nowMillis))
+                .toList();
+        table.log().sequencer().submit(draft -> List.of(new Entry.ColumnsAdopted(adopted)));
     }
 
     /** Writes a checkpoint, as a running coordinator would have left it, and hands the table over. */

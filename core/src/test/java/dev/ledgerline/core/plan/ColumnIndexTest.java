@@ -2,56 +2,31 @@ package dev.ledgerline.core.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.ledgerline.core.condition.Condition;
-import dev.ledgerline.core.disk.LocalDisk;
-import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.TestResources;
+import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
-import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.runtime.Platform;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CountDownLatch;
-import java.util.function.Consumer;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 class ColumnIndexTest {
     private static final long NEEDLE = 41_000_000;
 
-    @TempDir
-    Path localDir;
-
     private static ScatteredRun add(PlannerFixture fixture, int rows) {
         ScatteredRun run = ScatteredRun.write(fixture.runs, rows, fixture.files.size());
         fixture.files.add(run.run());
         return run;
-    }
-
-    private static void holdFiles(PlannerFixture fixture) {
-        fixture.resources
-                .disk()
-                .hold(
-                        "live",
-                        fixture.files.stream()
-                                .map(run -> run.run().ref().id().toString())
-                                .collect(Collectors.toSet()));
     }
 
     private static RoaringBitmap select(PlannerFixture fixture, String sql) {
@@ -95,6 +70,7 @@ class ColumnIndexTest {
             try (Reservation unused = budget.reserve(Use.PLAN, "others", budget.limitBytes(Use.PLAN) - (2 << 20))) {
                 fixture.explain("id = " + NEEDLE);
                 fixture.explain("url = '" + ScatteredRun.url(NEEDLE) + "'");
+                fixture.awaitIndexes();
             }
             Random random = new Random(4);
             for (int i = 0; i < 40; i++) {
@@ -107,53 +83,6 @@ class ColumnIndexTest {
             assertThat(select(fixture, "id >= 0 AND url >= '0'").getCardinality())
                     .isEqualTo(1_000_000);
             assertThat(select(fixture, "id <= 4000000")).isEqualTo(run.rowsOverlapping(0, 4_000_000));
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anIndexInUseIsNotEvictedForOneThatLeavesNoRoomForBoth(boolean held) {
-        try (PlannerFixture fixture =
-                new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, 5 << 20))) {
-            ScatteredRun run = add(fixture, 120_000);
-            if (held) {
-                holdFiles(fixture);
-            }
-            fixture.explain("id = " + NEEDLE);
-            fixture.awaitIndexes();
-
-            assertThat(select(fixture, "url = '" + ScatteredRun.url(NEEDLE) + "'"))
-                    .isEqualTo(run.rowsOverlapping(NEEDLE, NEEDLE));
-            fixture.awaitIndexes();
-
-            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).blocksRead())
-                    .isZero();
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void theIndexOfARetiredRunMakesRoomForThatOfItsSuccessor(boolean prepared) {
-        try (PlannerFixture fixture =
-                new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, 5 << 20))) {
-            add(fixture, 120_000);
-            fixture.explain("id = " + NEEDLE);
-            fixture.awaitIndexes();
-            ScatteredRun successor = ScatteredRun.write(fixture.runs, 120_000, 9);
-
-            if (prepared) {
-                fixture.planner.prepare(successor.run().run(), fixture.files);
-            }
-            fixture.files.set(0, successor.run());
-            holdFiles(fixture);
-            if (!prepared) {
-                fixture.explain("id = " + NEEDLE);
-                fixture.awaitIndexes();
-            }
-
-            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).blocksRead())
-                    .isZero();
-            assertThat(select(fixture, "id = " + NEEDLE)).isEqualTo(successor.rowsOverlapping(NEEDLE, NEEDLE));
         }
     }
 
@@ -178,11 +107,9 @@ class ColumnIndexTest {
         }
     }
 
-    @ParameterizedTest(name = "with a spill cap of {0}")
-    @ValueSource(longs = {1 << 30, 1 << 20})
-    void aCrowdOfPlansOnANewColumnIsAnsweredWhetherOrNotTheIndexFits(long cap) {
-        try (PlannerFixture fixture =
-                new PlannerFixture(ScatteredRun.TABLE, TestResources.create(PlannerFixture.HEAP_BYTES, cap))) {
+    @Test
+    void aCrowdOfPlansOnAColumnThatNobodyIndexesIsAnswered() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
             ScatteredRun run = add(fixture, 400_000);
             PlanFormat format = PlanFormat.jsonLines(fixture.table, 1, false);
 
@@ -202,8 +129,11 @@ class ColumnIndexTest {
             ScatteredRun run = add(fixture, 400_000);
             PlanFormat format = PlanFormat.jsonLines(fixture.table, 1, false);
             String sql = "id = " + NEEDLE;
-            CountDownLatch release = fixture.occupyCores();
-            fixture.crowdInOn(sql);
+            FacetStreams column = fixture.columnOf(sql);
+            fixture.demand.setBuilding(Set.of(column));
+            assertThatThrownBy(
+                            () -> fixture.planner.context.fullScans.awaitIndex(fixture.demand.whenBuilt(column), true))
+                    .isInstanceOf(IndexPending.class);
 
             IndexPending pending;
             try (Scan scan = fixture.planner.scan(fixture.files, fixture.where(sql), KeyRange.ALL, format)) {
@@ -211,9 +141,9 @@ class ColumnIndexTest {
                 pending = catchThrowableOfType(IndexPending.class, scan::next);
             }
             assertThat(pending.built()).isNotDone();
-            release.countDown();
+            fixture.planner.indexer().build(run.run().run(), column, Duration.ZERO);
+            fixture.demand.setBuilding(Set.of());
             pending.built().join();
-            fixture.awaitIndexes();
 
             assertThat(fixture.explain(sql).terms().get(0).blocksRead()).isZero();
             assertThat(select(fixture, sql)).isEqualTo(run.rowsOverlapping(NEEDLE, NEEDLE));
@@ -255,25 +185,6 @@ class ColumnIndexTest {
     }
 
     @Test
-    void aPreparedRunIsIndexedBeforeItsFirstPlan() {
-        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
-            add(fixture, 10_000);
-            fixture.explain("id = " + NEEDLE);
-            fixture.awaitIndexes();
-            MaskedRun compacted = ScatteredRun.write(fixture.runs, 20_000, 9).run();
-
-            fixture.planner.prepare(compacted.run(), fixture.files);
-
-            fixture.files.set(0, compacted);
-            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).blocksRead())
-                    .isZero();
-            assertThat(fixture.explain("url LIKE '1/%'").terms().get(0).indexesUsed())
-                    .as("never asked for")
-                    .isZero();
-        }
-    }
-
-    @Test
     void anIndexThatDoesNotFitTheSpillCapIsDoneWithout() {
         long cap = 1 << 20;
         try (PlannerFixture fixture =
@@ -281,28 +192,9 @@ class ColumnIndexTest {
             ScatteredRun run = add(fixture, 300_000);
             for (int i = 0; i < 3; i++) {
                 assertThat(select(fixture, "id = " + NEEDLE)).isEqualTo(run.rowsOverlapping(NEEDLE, NEEDLE));
-                fixture.awaitIndexes();
+                assertThatThrownBy(fixture::awaitIndexes).hasMessageContaining("--spill-cap");
             }
             assertThat(fixture.resources.disk().cacheBytes()).isZero();
-        }
-    }
-
-    @Test
-    void anIndexThatFoundNoMemoryIsBuiltOnTheNextUse() {
-        try (PlannerFixture fixture =
-                new PlannerFixture(ScatteredRun.TABLE, TestResources.inline(PlannerFixture.HEAP_BYTES))) {
-            add(fixture, 20_000);
-            MemoryBudget budget = fixture.resources.memory();
-            try (Reservation unused = budget.reserve(Use.PLAN, "other plans", budget.limitBytes(Use.PLAN));
-                    Reservation unusedToo =
-                            budget.reserve(Use.MAINTENANCE, "compaction", budget.shareBytes(Use.MAINTENANCE))) {
-                fixture.explain("id = " + NEEDLE);
-            }
-
-            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).indexesUsed())
-                    .isZero();
-            assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).indexesUsed())
-                    .isOne();
         }
     }
 
@@ -314,69 +206,11 @@ class ColumnIndexTest {
             MemoryBudget budget = fixture.resources.memory();
             try (Reservation unused = budget.reserve(Use.PLAN, "other plans", budget.limitBytes(Use.PLAN))) {
                 fixture.explain("id = " + NEEDLE);
+                fixture.awaitIndexes();
             }
 
             assertThat(fixture.explain("id = " + NEEDLE).terms().get(0).indexesUsed())
                     .isOne();
-        }
-    }
-
-    @Test
-    void anIndexOutlivesItsProcess() {
-        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
-            add(fixture, 20_000);
-            Condition needle = fixture.where("id = " + NEEDLE);
-            inNewProcess(planner -> planner.explain(fixture.files, needle));
-
-            inNewProcess(planner -> assertThat(planner.explain(fixture.files, needle)
-                            .terms()
-                            .get(0)
-                            .blocksRead())
-                    .isZero());
-        }
-    }
-
-    @Test
-    void aDamagedIndexChangesNoAnswerAndIsBuiltAgain() throws IOException {
-        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
-            ScatteredRun run = add(fixture, 3_000);
-            Condition most = fixture.where("id <= 90000000");
-            Consumer<Planner> check =
-                    planner -> assertThat(planner.select(fixture.files, most).get(0))
-                            .isEqualTo(run.rowsOverlapping(0, 90_000_000));
-            inNewProcess(check);
-            for (int object = 0; object < 2; object++) {
-                Path file = indexFiles().get(object);
-                byte[] flipped = Files.readAllBytes(file);
-                flipped[flipped.length / 2] ^= 0x10;
-                Files.write(file, flipped);
-
-                inNewProcess(check);
-
-                inNewProcess(planner -> assertThat(planner.explain(fixture.files, most)
-                                .terms()
-                                .get(0)
-                                .indexesUsed())
-                        .isOne());
-            }
-        }
-    }
-
-    /** The pieces come before the head. */
-    private List<Path> indexFiles() throws IOException {
-        try (Stream<Path> files = Files.walk(localDir)) {
-            return files.filter(file -> file.getFileName().toString().contains("-index-"))
-                    .sorted(Comparator.reverseOrder())
-                    .toList();
-        }
-    }
-
-    /** Without threads, so that an index is built by the time the plan that lacked it ends. */
-    private void inNewProcess(Consumer<Planner> work) {
-        LocalDisk disk = LocalDisk.open(localDir, 1 << 30);
-        try (Resources resources = Resources.of(Platform.system(), Cores.inline(), PlannerFixture.HEAP_BYTES, disk);
-                Planner planner = new Planner(resources)) {
-            work.accept(planner);
         }
     }
 }

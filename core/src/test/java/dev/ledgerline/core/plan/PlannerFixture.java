@@ -9,8 +9,8 @@ import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.condition.Rule;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.TestResources;
-import dev.ledgerline.core.index.Indexer;
-import dev.ledgerline.core.index.Section;
+import dev.ledgerline.core.index.Demand;
+import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.interval.Filter;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -30,8 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /** A planner over runs in memory. Closing it fails the test on leaked memory. */
@@ -45,6 +44,8 @@ final class PlannerFixture implements AutoCloseable {
     final Resources resources;
     final Runs runs;
     final Planner planner;
+    final Demand demand;
+    private final List<FacetStreams> indexed = new CopyOnWriteArrayList<>();
     final List<MaskedRun> files = new ArrayList<>();
     private final TestResources owner;
 
@@ -54,6 +55,7 @@ final class PlannerFixture implements AutoCloseable {
         this.resources = owner.resources();
         this.runs = new Runs(store, resources);
         this.planner = new Planner(resources);
+        this.demand = planner.indexes().watch(store, () -> indexed);
     }
 
     PlannerFixture(TableDefinition table) {
@@ -74,7 +76,18 @@ final class PlannerFixture implements AutoCloseable {
     Run write(Stream<String> actions) {
         try (ChangeBuilder change = new ChangeBuilder(table, runs, 1, resources)) {
             actions.map(line -> line.getBytes(UTF_8)).forEach(line -> change.feed(line, 0, line.length));
-            return runs.open(change.finish().adds().get(0));
+            Run run = runs.open(change.finish().adds().get(0));
+            // Only runs in the store are indexed, and a checkpoint would soon put it there.
+            return run.ref().isInline() && run.rows() >= 1024
+                    ? runs.open(RunMerger.merge(
+                            List.of(MaskedRun.whole(run)),
+                            runs,
+                            1,
+                            0,
+                            Duplicates.REFUSE,
+                            Use.MAINTENANCE,
+                            Cores.Priority.BULK))
+                    : run;
         }
     }
 
@@ -139,26 +152,19 @@ final class PlannerFixture implements AutoCloseable {
         return bytes.toByteArray();
     }
 
-    /** Keeps the pool, and so the index builders, from working until the latch is counted down. */
-    CountDownLatch occupyCores() {
-        CountDownLatch release = new CountDownLatch(1);
-        for (int i = 0; i < resources.cores().count(); i++) {
-            var unused = resources.cores().submit(Cores.Priority.URGENT, () -> release.await(1, TimeUnit.MINUTES));
-        }
-        return release;
+    /** The column of a condition of one term. */
+    FacetStreams columnOf(String sql) {
+        return Filter.of((Rule.Term) where(sql).rule()).streams();
     }
 
-    /** Leaves things as a pile-up of plans with this condition of one term would. */
-    void crowdInOn(String sql) {
-        FacetStreams streams = Filter.of((Rule.Term) where(sql).rule()).streams();
-        Indexer indexer = planner.context.indexer;
-        files.forEach(run -> indexer.requestAll(streams, List.of(Section.whole(run.run()))));
-        var unused = indexer.hurry(streams);
-    }
-
+    /** Builds the indexes that plans have lacked, as a table's upkeep would. */
     void awaitIndexes() {
-        while (planner.isIndexing()) {
-            resources.platform().sleep(Duration.ofMillis(2));
+        for (FacetStreams column : demand.takeMissed(1)) {
+            indexed.add(column);
+            files.stream()
+                    .map(MaskedRun::run)
+                    .filter(run -> Indexes.isWorthIndexing(run.ref()))
+                    .forEach(run -> planner.indexer().build(run, column, Duration.ofMinutes(1)));
         }
     }
 

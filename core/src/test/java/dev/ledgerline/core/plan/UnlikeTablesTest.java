@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,11 +25,10 @@ class UnlikeTablesTest {
                     Condition.parse("p IS NULL", PlannerFixture.table(List.of("p"), "p " + otherType, "id long")));
             fixture.add(files("first"));
             fixture.plan("p IS NULL");
-            fixture.crowdInOn("p IS NULL");
-            fixture.awaitIndexes();
+            fixture.planner.indexer().build(fixture.files.get(0).run(), fixture.columnOf("p IS NULL"), Duration.ZERO);
 
             Run second = fixture.write(files("second"));
-            fixture.planner.prepare(second, fixture.files);
+            fixture.planner.indexer().build(second, fixture.columnOf("p IS NULL"), Duration.ZERO);
             fixture.files.add(MaskedRun.whole(second));
 
             assertThat(fixture.plan("p IS NULL")).hasSize(2 * FILES / 100);

@@ -69,7 +69,8 @@ public final class ManualClock implements Platform {
     @Override
     public void sleep(Duration duration) {
         if (movesInSleep) {
-            advance(duration);
+            // It counts whole milliseconds, and a shorter sleep must move it too.
+            advance(duration.isZero() || duration.toMillis() != 0 ? duration : Duration.ofMillis(1));
         } else {
             Platform.system().sleep(duration);
         }

@@ -20,6 +20,7 @@ record TableRoutes(Tables tables, Admission lanes) {
                 Route.of("listTables", "GET /v1/tables?name", Role.READ, this::list),
                 Route.of("describeTable", "GET /v1/tables/{table}?version&timestamp", Role.READ, this::describe),
                 Route.of("keyProgress", "GET /v1/tables/{table}/keys", Role.READ, this::keyProgress),
+                Route.of("describeIndexes", "GET /v1/tables/{table}/indexes", Role.READ, this::indexes),
                 Route.of("createTable", "PUT /v1/tables/{table}", Role.ADMIN, this::create),
                 Route.of("alterTable", "PATCH /v1/tables/{table}", Role.ADMIN, this::alter),
                 Route.of("dropTable", "DELETE /v1/tables/{table}?version", Role.ADMIN, this::drop));
@@ -45,6 +46,12 @@ record TableRoutes(Tables tables, Admission lanes) {
         exchange.runIn(
                 lanes.heavy(),
                 () -> exchange.sendJson(200, tables.open(exchange).keyProgress()));
+    }
+
+    private void indexes(Exchange exchange) {
+        exchange.runIn(
+                lanes.reads(),
+                () -> exchange.sendJson(200, tables.open(exchange).indexes()));
     }
 
     private void create(Exchange exchange) {

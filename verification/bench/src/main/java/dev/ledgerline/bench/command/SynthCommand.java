@@ -7,11 +7,14 @@ import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.model.Windows;
 import dev.ledgerline.bench.parts.Timing;
 import dev.ledgerline.bench.synth.Synthesizer;
+import dev.ledgerline.command.ColumnNames;
 import dev.ledgerline.command.LocalOptions;
 import dev.ledgerline.command.Period;
 import dev.ledgerline.command.StoreOption;
 import dev.ledgerline.core.disk.Resources;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,6 +51,13 @@ public final class SynthCommand extends ReportingCommand {
             description = "Longer than the history, so that no removal record has expired (default: 60d).")
     private Duration retention = Synthesizer.RETENTION;
 
+    @Option(
+            names = "--used-columns",
+            paramLabel = "COLUMNS",
+            description =
+                    "Those that plans have been using, whose indexes are stored too; '' for none (default: those that bench asks for).")
+    private @Nullable String usedColumns;
+
     @Mixin
     private LocalOptions local = new LocalOptions();
 
@@ -58,9 +68,12 @@ public final class SynthCommand extends ReportingCommand {
             throw LedgerlineException.badRequest("--retention must cover the " + Arrivals.DAYS
                     + " days of history. Shorten it afterwards with `alter`.");
         }
+        List<String> used = usedColumns == null
+                ? Synthesizer.queriedColumns(spec)
+                : usedColumns.isEmpty() ? List.of() : ColumnNames.of(List.of(usedColumns));
         try (Resources resources = local.open()) {
             double seconds =
-                    Timing.seconds(() -> Synthesizer.write(spec, store.location(), table, retention, resources));
+                    Timing.seconds(() -> Synthesizer.write(spec, used, store.location(), table, retention, resources));
             Lines.print(
                     out(),
                     "Wrote %s: %,d live files and %,d removal records at version %d, in %.1f s",

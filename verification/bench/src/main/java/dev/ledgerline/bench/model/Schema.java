@@ -20,7 +20,7 @@ public enum Schema {
             new Column(4, "fee", Shape.FEE));
 
     /** What this schema has in the place of one of {@link Columns#QUERIED}, with that one's index. */
-    Column counterpart(Column queried) {
+    public Column counterpart(Column queried) {
         return this == SHIPMENTS ? queried : QUERIED_PAYMENTS.get(queried.index());
     }
 

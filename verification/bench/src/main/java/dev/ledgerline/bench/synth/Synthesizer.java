@@ -2,6 +2,8 @@ package dev.ledgerline.bench.synth;
 
 import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.model.Arrivals;
+import dev.ledgerline.bench.model.Column;
+import dev.ledgerline.bench.model.Columns;
 import dev.ledgerline.bench.model.FileNumbers;
 import dev.ledgerline.bench.model.Hashes;
 import dev.ledgerline.bench.model.Journeys;
@@ -13,10 +15,14 @@ import dev.ledgerline.command.Progress;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.index.Indexes;
+import dev.ledgerline.core.indexing.IndexJob;
+import dev.ledgerline.core.indexing.IndexedColumn;
 import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.snapshot.Rows;
+import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.TableSeeder;
@@ -49,11 +55,13 @@ public final class Synthesizer {
 
     private final Shipments table;
     private final Windows windows;
+    private final List<IndexedColumn> indexed;
     private final LongConsumer progress;
     private final Instant createdAt =
             Instant.now().minus(Duration.ofDays(Arrivals.DAYS)).minusSeconds(60);
 
-    private Synthesizer(TableSpec spec, LongConsumer progress) {
+    private Synthesizer(TableSpec spec, List<String> indexed, LongConsumer progress) {
+        this.indexed = IndexedColumn.declaredIn(spec.definition().withIndexColumns(indexed));
         this.table = new Shipments(spec);
         this.windows = new Windows(spec);
         this.progress = progress;
@@ -64,10 +72,26 @@ public final class Synthesizer {
         return CompactionPolicy.largestRunRows(files);
     }
 
+    /** The columns that the analysts' plans lead a table to adopt. */
+    public static List<String> queriedColumns(TableSpec spec) {
+        return Stream.of(Columns.SHIPMENT_ID, Columns.EVENT_TIME, Columns.WEIGHT_KG, Columns.TRACKING_NO)
+                .filter(new Shipments(spec)::has)
+                .map(spec.schema()::counterpart)
+                .filter(column -> !column.equals(spec.keyColumn()))
+                .map(Column::name)
+                .toList();
+    }
+
+    /** With the indexes of a table that has been serving the analysts. */
     public static void write(TableSpec spec, String store, String name, Duration retention, Resources resources) {
+        write(spec, queriedColumns(spec), store, name, retention, resources);
+    }
+
+    public static void write(
+            TableSpec spec, List<String> indexed, String store, String name, Duration retention, Resources resources) {
         try (Progress progress = Progress.start("Writing " + name, spec.rows() + spec.removed(), "rows")) {
             Store root = Stores.open(store, resources);
-            new Synthesizer(spec, progress::add).write(root, name, retention, resources);
+            new Synthesizer(spec, indexed, progress::add).write(root, name, retention, resources);
             new Inventory(root, name).take();
         }
     }
@@ -81,8 +105,8 @@ public final class Synthesizer {
         try (Threads threads =
                 new Threads("synth", threadCount(root, resources.disk().capBytes()))) {
             List<Future<WindowRuns>> written = windows.all().stream()
-                    .map(window ->
-                            threads.submit(() -> writeRuns(window, new RunGenerator(table, runs, bornSlot, progress))))
+                    .map(window -> threads.submit(
+                            () -> index(writeRuns(window, new RunGenerator(table, runs, bornSlot, progress)), runs)))
                     .toList();
             WindowRuns previous = WindowRuns.NONE;
             for (int index = 0; index < written.size(); index++) {
@@ -92,6 +116,7 @@ public final class Synthesizer {
             }
             commit(previous, WindowRuns.NONE, table.spec().rows(), seeder);
         }
+        seeder.adopt(indexed);
         seeder.finish();
     }
 
@@ -118,6 +143,17 @@ public final class Synthesizer {
                         Arrays.stream(dead).mapToLong(row -> files[row]).toArray()),
                 dead.length == 0 ? List.of() : List.of(new Rows(adds.get(0).id(), RoaringBitmap.bitmapOf(dead))),
                 dropped);
+    }
+
+    private WindowRuns index(WindowRuns written, Runs runs) {
+        Storage storage = new Storage(runs.store(), runs, runs.resources());
+        for (RunRef run : written.adds()) {
+            if (Indexes.areStored(run)) {
+                indexed.forEach(column -> new IndexJob(run, column.id())
+                        .perform(storage, table.spec().definition()));
+            }
+        }
+        return written;
     }
 
     private static LongStream droppedFiles(Window window) {

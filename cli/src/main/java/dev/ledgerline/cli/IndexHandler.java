@@ -1,0 +1,18 @@
+package dev.ledgerline.cli;
+
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.command.JobHandler;
+import dev.ledgerline.core.indexing.IndexJob;
+import dev.ledgerline.core.snapshot.Storage;
+
+/** Builds indexes for a coordinator. */
+public final class IndexHandler extends JobHandler<IndexJob, IndexJob.Built> {
+    public IndexHandler() {
+        super(IndexJob.KIND);
+    }
+
+    @Override
+    protected IndexJob.Built perform(IndexJob job, long bornSlot, Storage storage, TableInfo table) {
+        return job.perform(storage, table.definition());
+    }
+}

@@ -1,0 +1,38 @@
+package dev.ledgerline.core.indexing;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.index.IndexBuilder;
+import dev.ledgerline.core.job.JobKind;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.memory.Reservation;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.snapshot.Storage;
+
+/** The build of one stored index, as a job for a worker. */
+public record IndexJob(RunRef run, String column) {
+    public static final JobKind<IndexJob, Built> KIND = new JobKind<>("index", IndexJob.class, Built.class);
+
+    /** Only says that the job is done. An index is found by its name. */
+    public record Built(long bytes) {}
+
+    /** For a process that serves no plans. */
+    public Built perform(Storage storage, TableDefinition table) {
+        IndexedColumn wanted = IndexedColumn.byId(table).get(column);
+        if (wanted == null) {
+            throw LedgerlineException.notFound("The table has no column " + column + " to index.");
+        }
+        Resources resources = storage.resources();
+        long bytes = Math.max(
+                IndexBuilder.leastBytes(run.rows()),
+                Math.min(
+                        IndexBuilder.usefulBytes(run.rows()),
+                        resources.memory().shareBytes(MemoryBudget.Use.PLAN) / 2));
+        try (Reservation memory = resources.memory().reserve(MemoryBudget.Use.PLAN, "building an index", bytes)) {
+            return new Built(IndexBuilder.build(
+                            storage.runs().open(run), wanted.streams(), storage.store(), memory, resources, () -> {})
+                    .storedBytes());
+        }
+    }
+}
