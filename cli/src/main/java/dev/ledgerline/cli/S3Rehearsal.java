@@ -22,6 +22,8 @@ final class S3Rehearsal {
             "<Result><UploadId>1</UploadId><ETag>1</ETag><Contents><Key>rehearsal/a</Key><LastModified>2026-12-01T00:00:00Z</LastModified></Contents></Result>"
                     .getBytes(StandardCharsets.UTF_8);
 
+    private static final byte[] ABSENT = "<Error><Code>NoSuchKey</Code></Error>".getBytes(StandardCharsets.UTF_8);
+
     private S3Rehearsal() {}
 
     static void run(Path localDir) throws IOException {
@@ -47,7 +49,7 @@ final class S3Rehearsal {
             attempt(() -> store.read("a"));
             attempt(() -> store.read("absent"));
             attempt(() -> store.read("a", 0, new byte[1], 0, 1));
-            attempt(() -> store.size("absent"));
+
             attempt(() -> store.list("", "", 1));
             attempt(() -> store.delete(List.of("a", "b")));
         } finally {
@@ -67,7 +69,8 @@ final class S3Rehearsal {
         try (exchange) {
             exchange.getRequestBody().readAllBytes();
             if (exchange.getRequestURI().getPath().endsWith("absent")) {
-                exchange.sendResponseHeaders(404, -1);
+                exchange.sendResponseHeaders(404, ABSENT.length);
+                exchange.getResponseBody().write(ABSENT);
                 return;
             }
             exchange.getResponseHeaders().set("Content-Range", "bytes 0-" + (REPLY.length - 1) + "/" + REPLY.length);

@@ -142,7 +142,12 @@ public final class BlockCache extends ForwardingStore {
 
     /** Asks the store nothing. */
     public CachedObject object(String name) {
+        return object(name, Blocks.BLOCK_BYTES);
+    }
+
+    /** The same, with blocks of this size unless the object is known already. */
+    public CachedObject object(String name, int blockBytes) {
         return shared.objects.get(
-                prefix + name, location -> new CachedObject(inner, Names.checked(name), location, shared));
+                prefix + name, location -> new CachedObject(inner, Names.checked(name), location, blockBytes, shared));
     }
 }

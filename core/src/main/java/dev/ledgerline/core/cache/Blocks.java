@@ -38,6 +38,7 @@ final class Blocks {
 
     private final Store store;
     private final String name;
+    private final int blockBytes;
     private final BlockCache.Shared cache;
 
     /** The request that is bringing each block. Guarded by this. */
@@ -52,7 +53,8 @@ final class Blocks {
     private int stretchFirst;
     private int stretchLast = -1;
 
-    Blocks(Store store, String name, BlockCache.Shared cache) {
+    Blocks(Store store, String name, int blockBytes, BlockCache.Shared cache) {
+        this.blockBytes = blockBytes;
         this.store = store;
         this.name = name;
         this.cache = cache;
@@ -61,7 +63,7 @@ final class Blocks {
     static void fetchAll(List<Block> lacking) {
         if (!lacking.isEmpty()) {
             BlockCache.Shared cache = lacking.get(0).of.cache;
-            long most = cache.disk.spareRoom() / ROOM_BYTES_PER_FETCHED_BYTE / BLOCK_BYTES;
+            long most = cache.disk.spareRoom() / ROOM_BYTES_PER_FETCHED_BYTE / lacking.get(0).of.blockBytes;
             Trace.run(
                     Phase.STORE,
                     () -> cache.fetchers.forEach(
@@ -166,7 +168,7 @@ final class Blocks {
     /** Fetches up to {@code most} absent blocks in a row, or returns the fetch of another thread that brings the first. */
     private @Nullable Fetch fetch(int first, int most) {
         // With spills taking the disk, a block would be fetched only to be thrown away.
-        if (has(first) || cache.disk.spareRoom() <= 2L * BLOCKS_PER_REQUEST * BLOCK_BYTES) {
+        if (has(first) || cache.disk.spareRoom() <= 2L * BLOCKS_PER_REQUEST * blockBytes) {
             return null;
         }
         Fetch own;
@@ -205,16 +207,16 @@ final class Blocks {
     /** Also true past the object's end, where there is nothing to fetch. */
     private boolean has(int block) {
         LocalCopy here = copy;
-        long offset = (long) block * BLOCK_BYTES;
+        long offset = (long) block * blockBytes;
         return offset >= end || (here != null && here.covers(offset, 1));
     }
 
-    private static int blockOf(long offset) {
-        return (int) (Math.min(offset, LocalCopy.CACHEABLE_BYTES) / BLOCK_BYTES);
+    private int blockOf(long offset) {
+        return (int) (Math.min(offset, LocalCopy.CACHEABLE_BYTES) / blockBytes);
     }
 
-    private static int blockAfter(long end) {
-        return blockOf(end + BLOCK_BYTES - 1);
+    private int blockAfter(long end) {
+        return blockOf(end + blockBytes - 1);
     }
 
     /** One request for some blocks, which streams into room at the file's end. */
@@ -229,8 +231,8 @@ final class Blocks {
 
         Fetch(CacheFile file, int first, int count) {
             this.file = file;
-            this.offset = (long) first * BLOCK_BYTES;
-            this.length = (long) count * BLOCK_BYTES;
+            this.offset = (long) first * blockBytes;
+            this.length = (long) count * blockBytes;
         }
 
         void run() {
@@ -262,7 +264,7 @@ final class Blocks {
                 if (position == null || position < 0 || here.file() != file) {
                     return;
                 }
-                for (Span block : new Span(offset, length).pieces(BLOCK_BYTES)) {
+                for (Span block : new Span(offset, length).pieces(blockBytes)) {
                     here = here.covers(block.offset(), 1) ? here : here.with(block, position + block.offset() - offset);
                 }
                 copy = here;

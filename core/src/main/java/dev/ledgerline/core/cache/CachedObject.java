@@ -40,12 +40,12 @@ public final class CachedObject {
     private volatile @Nullable LocalCopy kept;
     private volatile boolean retired;
 
-    CachedObject(Store store, String name, String location, BlockCache.Shared cache) {
+    CachedObject(Store store, String name, String location, int blockBytes, BlockCache.Shared cache) {
         this.store = store;
         this.name = name;
         this.location = location;
         this.cache = cache;
-        this.blocks = new Blocks(store, name, cache);
+        this.blocks = new Blocks(store, name, blockBytes, cache);
         this.kept = LocalCopy.findKept(cache.disk, location);
     }
 

@@ -92,6 +92,13 @@ final class Holdings {
                 .allMatch(attempts::containsKey);
     }
 
+    Stream<Wanted> lacking() {
+        return wanted.stream().filter(each -> {
+            Attempt last = attempts.get(each);
+            return last == null || !last.succeeded;
+        });
+    }
+
     Stream<Wanted> failed() {
         return attempts.entrySet().stream()
                 .filter(each -> !each.getValue().succeeded)

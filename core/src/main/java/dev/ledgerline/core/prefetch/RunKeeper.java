@@ -151,10 +151,14 @@ public final class RunKeeper {
         return !isCached || results.hasEntries(run);
     }
 
-    /** The rows, dead or alive, of the runs whose paths have yet to be fetched, or found no room. */
+    /** The rows, dead or alive, of the runs whose paths or indexes have yet to be fetched, or found no room. */
     public long coldRows(TableState state) {
+        Set<RunId> lacking = Stream.concat(small.lacking(), large.lacking())
+                .filter(each -> each.need() == Need.INDEX)
+                .map(each -> each.run().id())
+                .collect(Collectors.toSet());
         return liveRuns(state)
-                .filter(run -> wantsEntries(state) && !isLocal(run.id()))
+                .filter(run -> lacking.contains(run.id()) || (wantsEntries(state) && !isLocal(run.id())))
                 .mapToLong(RunRef::rows)
                 .sum();
     }

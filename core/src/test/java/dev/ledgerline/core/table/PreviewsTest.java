@@ -12,6 +12,7 @@ import dev.ledgerline.core.plan.Explanation;
 import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.table.Cluster.Node;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,7 +26,7 @@ class PreviewsTest {
     private static final int ROWS = 4500;
     private static final Duration SEQUENCER_POLL = Duration.ofMillis(10);
 
-    private final Cluster cluster = new Cluster(TableFixture.DEFINITION);
+    private final Cluster cluster = new Cluster(TableFixture.DEFINITION.withIndexColumns(List.of("id")));
     private final Node sequencer = cluster.start("a");
     private final Node follower = cluster.start("b");
 
@@ -33,6 +34,8 @@ class PreviewsTest {
     void makeACompactionDue() {
         IntStream.range(0, RUNS).forEach(this::commitRun);
         assertThat(plan().terms().get(0).indexesUsed()).isZero();
+        warm();
+        cluster.clock.advance(Duration.ofSeconds(2));
         assertThat(plan().terms().get(0).indexesUsed()).isEqualTo(RUNS);
     }
 

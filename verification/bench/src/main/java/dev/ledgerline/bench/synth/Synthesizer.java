@@ -19,6 +19,7 @@ import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.indexing.IndexJob;
 import dev.ledgerline.core.indexing.IndexedColumn;
 import dev.ledgerline.core.replay.CompactionPolicy;
+import dev.ledgerline.core.replay.Listing;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.snapshot.Rows;
@@ -101,12 +102,13 @@ public final class Synthesizer {
                 root, resources, name, table.spec().definition().withRetention(retention), createdAt);
         // Without a cache, which would fill the local disk with what is not read again.
         Runs runs = new Runs(Catalog.placementOf(root, name).logFolder(Stores.open(root.location())), resources);
+        Storage cached = Storage.in(Catalog.placementOf(root, name).logFolder(root), resources);
         long bornSlot = seeder.bornSlot();
         try (Threads threads =
                 new Threads("synth", threadCount(root, resources.disk().capBytes()))) {
             List<Future<WindowRuns>> written = windows.all().stream()
                     .map(window -> threads.submit(
-                            () -> index(writeRuns(window, new RunGenerator(table, runs, bornSlot, progress)), runs)))
+                            () -> index(writeRuns(window, new RunGenerator(table, runs, bornSlot, progress)), cached)))
                     .toList();
             WindowRuns previous = WindowRuns.NONE;
             for (int index = 0; index < written.size(); index++) {
@@ -145,12 +147,13 @@ public final class Synthesizer {
                 dropped);
     }
 
-    private WindowRuns index(WindowRuns written, Runs runs) {
-        Storage storage = new Storage(runs.store(), runs, runs.resources());
+    private WindowRuns index(WindowRuns written, Storage storage) {
         for (RunRef run : written.adds()) {
             if (Indexes.areStored(run)) {
                 indexed.forEach(column -> new IndexJob(run, column.id())
                         .perform(storage, table.spec().definition()));
+                // Drops the run's blocks from the local disk.
+                Listing.of(storage.store(), run.id().objectName("")).forEach(storage.store()::distrust);
             }
         }
         return written;
