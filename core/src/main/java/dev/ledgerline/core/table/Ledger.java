@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
@@ -8,6 +9,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.compaction.Compactor;
@@ -209,13 +211,26 @@ public final class Ledger implements AutoCloseable {
         Collections.rotate(open, leaseTurn.incrementAndGet());
         Duration pause = LEASE_PAUSE.multipliedBy(Math.min(10, 1 + open.size() / 10));
         Optional<Lease> lease = open.stream()
-                .map(table -> table.lease(pause))
+                .map(table -> lease(table, pause))
                 .flatMap(Optional::stream)
                 .findFirst();
         if (lease.isEmpty()) {
             closedMerges.noteIdleWorker();
         }
         return lease;
+    }
+
+    /** A table that is damaged or has ended must not keep workers from the others. Its own requests report it. */
+    private static Optional<Lease> lease(OpenTable table, Duration pause) {
+        try {
+            return table.lease(pause);
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.CORRUPT && !(e instanceof TableEndedException)) {
+                throw e;
+            }
+            LOG.debug("{} gives out no tasks: {}", table.name(), e.detail());
+            return Optional.empty();
+        }
     }
 
     /** What this process last knew of each open table. Reads nothing. */

@@ -3,13 +3,16 @@ package dev.ledgerline.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,6 +48,22 @@ class MergeLeasesTest {
         });
 
         a.table().merges().open(FOR_WORKERS);
+    }
+
+    @Test
+    void aStoppedTableKeepsNoWorkerFromTheOthers() {
+        a.append(1);
+        a.table().merges().open(FOR_WORKERS);
+        a.ledger.create("sound", Cluster.DEFINITION);
+        a.ledger.table("sound").merges().open(FOR_WORKERS);
+        Cluster.Node b = cluster.start();
+        b.version();
+        b.ledger.table("sound").merges().list();
+        cluster.store.objects().delete(cluster.objects(""));
+
+        assertThat(Stream.of(b.ledger.lease(), b.ledger.lease()).flatMap(Optional::stream))
+                .extracting(Lease::table)
+                .containsExactly("sound");
     }
 
     @Test
