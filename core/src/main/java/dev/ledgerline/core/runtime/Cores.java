@@ -31,6 +31,7 @@ public interface Cores extends AutoCloseable {
 
     /**
      * Runs {@code job} for each index below {@code count}, with the caller taking part, so nesting cannot deadlock.
+     * Other threads join an urgent loop only once it has taken a millisecond, or waits for the store.
      * After a failure no more indexes begin; once those begun have ended, the first failure is rethrown as it is.
      */
     void forEach(Priority priority, int count, IntConsumer job);

@@ -108,8 +108,8 @@ public final class Turns {
         }
     }
 
-    int freeForCheapWork() {
-        return cheapTurns.availablePermits();
+    synchronized int freeForCheapWork() {
+        return Math.max(0, cheapTurns.availablePermits() - costlyRunning);
     }
 
     synchronized int waiting() {
