@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "peers/compare",
+        subcommands = RowsComparison.class,
         mixinStandardHelpOptions = true,
         sortOptions = false,
         usageHelpWidth = 120,

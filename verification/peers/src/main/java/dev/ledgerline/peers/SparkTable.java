@@ -7,6 +7,7 @@ import dev.ledgerline.bench.model.FileEntry;
 import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.bench.model.Shape;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -31,20 +32,22 @@ final class SparkTable implements TableFormat {
         this.location = scenario.folder().resolve("table").toString();
     }
 
-    @Override
-    public void start() {
-        SparkSession.builder()
-                .master("local[*]")
+    static SparkSession.Builder session(Path folder) {
+        return SparkSession.builder()
                 .config("spark.ui.enabled", false)
                 .config("spark.driver.host", "127.0.0.1")
                 .config("spark.driver.bindAddress", "127.0.0.1")
                 .config("spark.driver.maxResultSize", 0)
                 .config("spark.sql.session.timeZone", "UTC")
-                .config(
-                        "spark.sql.warehouse.dir",
-                        scenario.folder().resolve("warehouse").toString())
+                .config("spark.sql.warehouse.dir", folder.resolve("warehouse").toString())
                 .config("spark.sql.extensions", "io.delta.sql.DeltaSparkSessionExtension")
-                .config("spark.sql.catalog.spark_catalog", "org.apache.spark.sql.delta.catalog.DeltaCatalog")
+                .config("spark.sql.catalog.spark_catalog", "org.apache.spark.sql.delta.catalog.DeltaCatalog");
+    }
+
+    @Override
+    public void start() {
+        session(scenario.folder())
+                .master("local[*]")
                 .config("spark.hadoop.fs.file.impl", BareFileSystem.class.getName())
                 .config("spark.delta.logStore.file.impl", LinkingLogStore.class.getName())
                 .config("spark.databricks.delta.checkpoint.partSize", 100_000)

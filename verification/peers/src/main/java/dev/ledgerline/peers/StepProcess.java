@@ -23,24 +23,15 @@ public final class StepProcess {
 
     static List<Figure> run(Contestant.Name name, Step step, Scenario scenario, Workspace workspace)
             throws IOException {
-        ProcessBuilder command = new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx" + name.heapMebibytes(step, scenario) + "m",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-D" + LAUNCHER + "=" + System.getProperty(LAUNCHER),
-                "-Djava.io.tmpdir=" + workspace.newFolder("temporary"),
-                "--add-opens=java.base/sun.util.calendar=ALL-UNNAMED",
-                "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
-                "--add-opens=java.base/java.nio=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                StepProcess.class.getName(),
+        ProcessBuilder command = java(
+                StepProcess.class,
+                name.heapMebibytes(step, scenario),
+                workspace,
                 name.name(),
                 step.name(),
                 scenario.folder().toString(),
                 Json.mapper().writeValueAsString(scenario.spec()),
                 Json.mapper().writeValueAsString(scenario.cores()));
-        command.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
         // A server gets the cores, and its clients the others.
         CpuSet allowed = step == Step.BUILD || step == Step.SERVED_PLANS ? CpuSet.UNPINNED : scenario.cores();
         int status = Launcher.awaitExit(workspace.start(allowed.pin(command).inheritIO()), LONGEST_STEP);
@@ -49,6 +40,24 @@ public final class StepProcess {
         }
         return List.of(
                 Json.mapper().readValue(scenario.folder().resolve(FIGURES_FILE).toFile(), Figure[].class));
+    }
+
+    static ProcessBuilder java(Class<?> main, long heapMebibytes, Workspace workspace, String... arguments) {
+        ProcessBuilder command = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx" + heapMebibytes + "m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-D" + LAUNCHER + "=" + System.getProperty(LAUNCHER),
+                "-Djava.io.tmpdir=" + workspace.newFolder("temporary"),
+                "--add-opens=java.base/sun.util.calendar=ALL-UNNAMED",
+                "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
+                "--add-opens=java.base/java.nio=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                main.getName());
+        command.command().addAll(List.of(arguments));
+        command.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
+        return command;
     }
 
     /** Takes the contestant, the step, the folder, and the table's specification and the cores as JSON. */
