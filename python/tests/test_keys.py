@@ -49,6 +49,13 @@ class KeysTest(rig.Cluster):
         self.assertEqual(self.http("GET", f"{table.name}/keys")["filesWithoutKeys"], 0)
         self.command("verify", table.name, "--data")
 
+    def test_a_large_append_leaves_no_value_out(self) -> None:
+        table = self.keyed_table("id", "code")
+        table.append(pa.table({"id": range(0, 400_000, 2), "code": [f"c{n // 3}" for n in range(200_000)]}))
+
+        self.assertEqual([self.planned(table, where) for where in ("id = 399998", "id = 7", "code = 'c1x'")], [1, 0, 0])
+        self.command("verify", table.name, "--data")
+
     def test_verify_finds_a_missing_key(self) -> None:
         table = self.keyed_table("id")
         pq.write_table(pa.table({"id": [1, 2]}), self.location(table) / "a.parquet")

@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 from ._schema import Column
 
 MAX_FILE_KEYS = 10_000_000
+_SLICE_ROWS = 1 << 16
 _HASH_BYTES = 5
 _HASHES_PER_STRING = 1 << 16
 
@@ -27,12 +28,19 @@ def _strings(hashes: pa.Array) -> list[str]:
 
 
 def _hashes(column: pa.ChunkedArray) -> pa.Array:
-    values = pc.unique(column).drop_null()
+    values = _thinned(column)
     if pa.types.is_integer(values.type):
         states = values.cast(pa.int64()).view(pa.uint64())
     else:
         states = pa.chunked_array(_absorb(values.cast(pa.binary())), pa.uint64()).combine_chunks()
     return pc.shift_right(_mix(states), _word(64 - 8 * _HASH_BYTES))
+
+
+def _thinned(column: pa.ChunkedArray) -> pa.Array:
+    """Without nulls and most repeats. A slice's values fit the processor's cache, which is ten times as fast."""
+    starts = range(0, len(column), _SLICE_ROWS)
+    values = pa.concat_arrays([pc.unique(column[start : start + _SLICE_ROWS]) for start in starts]).drop_null()
+    return pc.unique(values) if len(values) < 0.9 * len(column) else values
 
 
 def _absorb(values: pa.Array) -> Iterator[pa.Array]:
