@@ -211,7 +211,7 @@ final class RowsComparison implements Callable<Integer> {
         if (showsRequests) {
             Lines.print(out, "%n%s", report);
         }
-        return Pattern.compile("(?m)^GET\\D*([\\d,]+)")
+        return Pattern.compile("(?m)^GET.{9} +([\\d,]+)")
                 .matcher(report)
                 .results()
                 .mapToLong(row -> Long.parseLong(row.group(1).replace(",", "")))
