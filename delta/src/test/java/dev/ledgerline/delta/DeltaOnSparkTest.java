@@ -191,7 +191,7 @@ class DeltaOnSparkTest {
         for (String uri : listed) {
             String name = uri.substring(bucket.location().length() + 1);
             bucket.getFile(
-                    name, Files.createDirectories(folder.resolve("copies")).resolve(name.replace('/', '-')));
+                    name, 0, Files.createDirectories(folder.resolve("copies")).resolve(name.replace('/', '-')));
         }
         assertThat(Delta.rows(
                         Delta.spark().read().parquet(folder.resolve("copies").toString())))

@@ -110,7 +110,7 @@ class DamagedFilesTest {
     private Path damage(String path) throws IOException {
         Store store = cluster.store("t");
         Path copy = folder.resolve("copy.parquet");
-        store.getFile(path, copy);
+        store.getFile(path, 0, copy);
         byte[] bytes = Files.readAllBytes(copy);
         ByteBuffer numbers = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         int at = IntStream.range(0, bytes.length - Long.BYTES)

@@ -256,9 +256,9 @@ final class S3Store implements Store {
     }
 
     @Override
-    public void getFile(String name, Path target) {
+    public void getFile(String name, long likelyBytes, Path target) {
         Body.Reader<Long> copy = body -> Files.copy(body.stream(), target, REPLACE_EXISTING);
-        if (bucket.getFile(name, Math.max(0, size(name)), copy).isEmpty()) {
+        if (bucket.getFile(name, likelyBytes, copy).isEmpty()) {
             throw CorruptException.missing(name);
         }
     }

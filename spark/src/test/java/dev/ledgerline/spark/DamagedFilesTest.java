@@ -55,7 +55,7 @@ class DamagedFilesTest extends OnSpark {
         }
         Store store = Stores.open(folder);
         Path copy = FOLDER.resolve("damaged.parquet");
-        store.getFile(path, copy);
+        store.getFile(path, 0, copy);
         flip(copy, "page");
         store.delete(List.of(path));
         store.putFile(path, copy);

@@ -159,8 +159,8 @@ final class FolderStore implements Store {
     }
 
     @Override
-    public void getFile(String name, Path target) {
-        parent.getFile(prefix + name, target);
+    public void getFile(String name, long likelyBytes, Path target) {
+        parent.getFile(prefix + name, likelyBytes, target);
     }
 
     @Override

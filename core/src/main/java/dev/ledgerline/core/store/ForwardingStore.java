@@ -120,8 +120,8 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
-    public void getFile(String name, Path target) {
-        inner.getFile(name, target);
+    public void getFile(String name, long likelyBytes, Path target) {
+        inner.getFile(name, likelyBytes, target);
     }
 
     @Override

@@ -178,8 +178,8 @@ public final class ScheduledStore extends ForwardingStore {
     }
 
     @Override
-    public void getFile(String name, Path target) {
-        once(name, 0, () -> inner.getFile(name, target));
+    public void getFile(String name, long likelyBytes, Path target) {
+        once(name, 0, () -> inner.getFile(name, likelyBytes, target));
     }
 
     private void once(String name, long bytes, Runnable call) {

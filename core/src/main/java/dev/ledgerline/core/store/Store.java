@@ -192,8 +192,8 @@ public interface Store {
         FileCopies.put(this, name, source);
     }
 
-    /** Copies a whole object over a local file. */
-    default void getFile(String name, Path target) {
+    /** Copies a whole object over a local file. {@code likelyBytes} only sets how long that may take at first. */
+    default void getFile(String name, long likelyBytes, Path target) {
         FileCopies.get(this, name, target);
     }
 }

@@ -289,10 +289,11 @@ public abstract class StoreContract {
         Store table = store.under("table");
 
         table.putFile("day=1/a.parquet", Files.write(scratch.resolve("in"), content));
-        table.getFile("day=1/a.parquet", Files.write(scratch.resolve("out"), new byte[900_000]));
+        table.getFile("day=1/a.parquet", 1, Files.write(scratch.resolve("out"), new byte[900_000]));
 
         assertThat(scratch.resolve("out")).hasBinaryContent(content);
-        assertThatThrownBy(() -> table.getFile("none", scratch.resolve("none"))).isInstanceOf(CorruptException.class);
+        assertThatThrownBy(() -> table.getFile("none", 1, scratch.resolve("none")))
+                .isInstanceOf(CorruptException.class);
     }
 
     @Test

@@ -22,7 +22,10 @@ import java.util.function.Consumer;
  * in S3 are copied to scratch space first. Thread-safe.
  */
 public final class TableFolder {
-    private static final int PARALLEL_TRANSFERS = 32;
+    private static final int PARALLEL_TRANSFERS = 64;
+    /** About as many as finish while one stalls for a second. */
+    private static final int QUEUED_TRANSFERS = 2048;
+
     private static final int BATCH_FILES = 10_000;
     private static final long BATCH_BYTES = 1L << 30;
 
@@ -101,8 +104,8 @@ public final class TableFolder {
                         file.location(location)))
                 .toList();
         inParallel(
-                local.stream().filter(file -> isRemote(file.entry())).toList(),
-                file -> storeAt(folderOf(file.entry())).getFile(file.entry().path(), file.path()));
+                local.stream().filter(file -> isRemote(file.entry())).toList(), file -> storeAt(folderOf(file.entry()))
+                        .getFile(file.entry().path(), file.entry().size(), file.path()));
         return local;
     }
 
@@ -149,7 +152,7 @@ public final class TableFolder {
     }
 
     private static void inParallel(List<LocalFile> files, Consumer<LocalFile> transfer) {
-        try (Jobs jobs = new Jobs(PARALLEL_TRANSFERS)) {
+        try (Jobs jobs = new Jobs(PARALLEL_TRANSFERS, QUEUED_TRANSFERS)) {
             files.forEach(file -> jobs.submit(() -> transfer.accept(file)));
         }
     }

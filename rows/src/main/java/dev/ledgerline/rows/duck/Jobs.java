@@ -12,18 +12,22 @@ import java.util.concurrent.Executors;
  * jobs did. None is running once {@link #close} has returned or thrown.
  */
 public final class Jobs implements AutoCloseable {
-    private final int limit;
+    private final int mostUnfinished;
     private final ExecutorService threads;
     private final Deque<CompletableFuture<Void>> unfinished = new ArrayDeque<>();
 
     public Jobs(int limit) {
-        this.limit = limit;
+        this(limit, 2 * limit);
+    }
+
+    public Jobs(int limit, int mostUnfinished) {
+        this.mostUnfinished = mostUnfinished;
         threads = Executors.newFixedThreadPool(limit);
     }
 
-    /** Waits while twice the limit are running or queued, so that one slow job does not idle the other threads. */
+    /** Waits while the most are running or queued. Until then, one slow job does not idle the other threads. */
     public void submit(Runnable job) {
-        if (unfinished.size() == 2 * limit) {
+        if (unfinished.size() == mostUnfinished) {
             awaitOldest();
         }
         unfinished.add(CompletableFuture.runAsync(job, threads));
