@@ -17,8 +17,11 @@ import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.fill.FillJob;
 import dev.ledgerline.core.fill.KeyCheck;
 import dev.ledgerline.core.fill.KeyReader;
+import dev.ledgerline.core.fill.OvertakenFill;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.table.Cluster.Node;
 import java.time.Duration;
@@ -132,6 +135,27 @@ class KeyFillTest {
             assertThat(plan(add(), 9)).as("step %d", step).containsExactly("f1");
         }
         assertThat(races).isGreaterThan(2);
+    }
+
+    @ParameterizedTest(name = "compacted: {0}")
+    @ValueSource(booleans = {false, true})
+    void soDoesOneThatComesJustBeforeTheFillsTurn(boolean isCompacted) {
+        Lease lease = lease(node);
+        work(lease);
+        TableLog log = node.table().log();
+        RunRef filled = FillJob.KIND
+                .result(log.storage().store(), RunId.parse(lease.id()))
+                .filled();
+
+        OvertakenFill.submit(log, filled, 1, () -> {
+            commit(addOf("f1") + "{\"remove\":{\"path\":\"f3\"}}");
+            if (isCompacted) {
+                node.table().checkpoint(true);
+            }
+        });
+
+        assertThat(plan(add(), 3)).isEqualTo(isCompacted ? List.of("f1", "f2") : List.of("f1"));
+        assertThat(node.files(At.newest())).containsOnlyKeys("f1", "f2");
     }
 
     @Test
