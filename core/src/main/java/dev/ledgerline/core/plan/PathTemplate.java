@@ -2,6 +2,7 @@ package dev.ledgerline.core.plan;
 
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.run.EntryBatch;
+import dev.ledgerline.core.run.Hexadecimal;
 import dev.ledgerline.core.run.LittleEndian;
 import dev.ledgerline.core.run.ShortBytes;
 
@@ -139,10 +140,7 @@ abstract sealed class PathTemplate {
 
         /** Eight digits as a number. A byte that is no digit spoils only its own four bits. */
         private static long valueOf(long word) {
-            long digits = Long.reverseBytes(((word & (0x0F * ONES)) + ((word >>> 6) & ONES) * 9) & (0x0F * ONES));
-            digits = (digits | digits >>> 4) & 0x00FF00FF00FF00FFL;
-            digits = (digits | digits >>> 8) & 0x0000FFFF0000FFFFL;
-            return (digits | digits >>> 16) & 0xFFFFFFFFL;
+            return Hexadecimal.pack(Long.reverseBytes(Hexadecimal.values(word)));
         }
     }
 

@@ -59,6 +59,13 @@ final class BytesEncoder {
         }
         int distinct = 0;
         for (int i = 0; i < count; i++) {
+            // Values that were decoded from a dictionary share slices.
+            if (i > 0
+                    && values.starts[rows[i]] == values.starts[rows[i - 1]]
+                    && values.lengths[rows[i]] == values.lengths[rows[i - 1]]) {
+                valueIds[i] = valueIds[i - 1];
+                continue;
+            }
             int slot = slotOf(values, rows[i], slotCount - 1);
             if (slots[slot] == 0) {
                 if (distinct == count / 2

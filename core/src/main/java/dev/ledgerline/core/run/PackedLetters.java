@@ -14,12 +14,45 @@ final class PackedLetters {
     /** So many letters fill a whole number of bytes. */
     private static final int GROUP = 8;
 
+    private static final long LOW_DIGITS = 0x0706050403020100L;
+    private static final long HIGH_DIGITS = 0x0F0E0D0C0B0A0908L;
+
     private final byte[] numbers = new byte[256];
     private final byte[] alphabet = new byte[256];
     private int letters;
 
+    /** That of {@link Hexadecimal} if the text is all such digits, which go eight at a time, and otherwise 0. */
+    private int letterCase;
+
     /** Finds the alphabet of some text, and returns how long {@link #write} would make it. */
     int measure(byte[] text, int offset, int length) {
+        letterCase = caseOf(text, offset, length);
+        if (letterCase == 0) {
+            findAlphabet(text, offset, length);
+        } else {
+            letters = 16;
+            LittleEndian.putLong(alphabet, 0, Hexadecimal.spell(LOW_DIGITS, letterCase));
+            LittleEndian.putLong(alphabet, GROUP, Hexadecimal.spell(HIGH_DIGITS, letterCase));
+        }
+        return letters > MOST_LETTERS
+                ? Integer.MAX_VALUE
+                : 1 + letters + Layout.groups(length, GROUP) * bitsFor(letters);
+    }
+
+    /** For a text of eight bytes or more. */
+    private static int caseOf(byte[] text, int offset, int length) {
+        long notUpper = 0;
+        long notLower = 0;
+        for (int at = 0; at < length && (notUpper == 0 || notLower == 0); at += GROUP) {
+            long word = LittleEndian.getLong(text, offset + Math.min(at, length - GROUP));
+            long values = Hexadecimal.values(word);
+            notUpper |= word ^ Hexadecimal.spell(values, Hexadecimal.UPPER);
+            notLower |= word ^ Hexadecimal.spell(values, Hexadecimal.LOWER);
+        }
+        return notUpper == 0 ? Hexadecimal.UPPER : notLower == 0 ? Hexadecimal.LOWER : 0;
+    }
+
+    private void findAlphabet(byte[] text, int offset, int length) {
         byte[] seen = numbers;
         Arrays.fill(seen, (byte) 0);
         for (int i = offset; i < offset + length; i++) {
@@ -33,9 +66,6 @@ final class PackedLetters {
                 alphabet[letters++] = (byte) letter;
             }
         }
-        return letters > MOST_LETTERS
-                ? Integer.MAX_VALUE
-                : 1 + letters + Layout.groups(length, GROUP) * bitsFor(letters);
     }
 
     /** The text that was measured last. */
@@ -44,16 +74,22 @@ final class PackedLetters {
         out.writeVarint(letters);
         out.write(alphabet, 0, letters);
         out.reserve(Layout.groups(length, GROUP) * bits + Long.BYTES);
-        byte[] ids = numbers;
         for (int at = 0; at < length; at += GROUP) {
             long word = ShortBytes.firstWord(text, offset + at, length - at);
-            long packed = 0;
-            for (int i = GROUP - 1; i >= 0; i--) {
-                packed = packed << bits | ids[(int) (word >>> (i * Byte.SIZE)) & 0xFF];
-            }
-            LittleEndian.putLong(out.bytes, out.size, packed);
+            LittleEndian.putLong(
+                    out.bytes,
+                    out.size,
+                    letterCase == 0 ? pack(word, bits) : Hexadecimal.pack(Hexadecimal.values(word)));
             out.size += bits;
         }
+    }
+
+    private long pack(long word, int bits) {
+        long packed = 0;
+        for (int i = GROUP - 1; i >= 0; i--) {
+            packed = packed << bits | numbers[(int) (word >>> (i * Byte.SIZE)) & 0xFF];
+        }
+        return packed;
     }
 
     /** Passes a text of {@code length}, and puts its letters {@code [from, to)} in their places after {@code offset}. */
@@ -66,6 +102,16 @@ final class PackedLetters {
         int mask = (1 << bits) - 1;
         check(alphabet + mask < in.limit, "text is shorter than its alphabet");
         byte[] bytes = in.bytes;
+        int letterCase = letters == 16 && bytes[alphabet + 10] == 'a' ? Hexadecimal.LOWER : Hexadecimal.UPPER;
+        if (letters == 16
+                && LittleEndian.getLong(bytes, alphabet) == Hexadecimal.spell(LOW_DIGITS, letterCase)
+                && LittleEndian.getLong(bytes, alphabet + GROUP) == Hexadecimal.spell(HIGH_DIGITS, letterCase)) {
+            for (int group = from / GROUP, end = Layout.groups(to, GROUP); group < end; group++) {
+                long values = Hexadecimal.unpack(LittleEndian.getInt(bytes, start + group * Integer.BYTES));
+                LittleEndian.putLong(into, offset + group * GROUP, Hexadecimal.spell(values, letterCase));
+            }
+            return;
+        }
         for (int group = from / GROUP; group * GROUP < to; group++) {
             long packed = LittleEndian.getLong(bytes, start + group * bits);
             long word = 0;

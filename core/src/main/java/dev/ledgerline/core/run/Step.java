@@ -9,11 +9,17 @@ package dev.ledgerline.core.run;
  */
 record Step(long size, int shift, long inverse) {
     private static final Step ONE = new Step(1, 0, 1);
+    private static final int FIRST_FEW = 3;
 
     /** The greatest that divides each value's distance from {@code base}, of which {@code range} is the largest. */
     static Step common(long[] values, int count, long base, long range) {
-        Step step = range == 0 ? ONE : of(range);
+        long size = range == 0 ? 1 : range;
         int next = 0;
+        // The first few mostly show that there is none.
+        for (; next < Math.min(count, FIRST_FEW) && size != 1; next++) {
+            size = values[next] == base ? size : greatestCommonDivisor(size, values[next] - base);
+        }
+        Step step = size == 1 ? ONE : of(size);
         while (step.size != 1 && (next = step.firstNotDivided(values, next, count, base, range)) < count) {
             step = of(greatestCommonDivisor(step.size, values[next] - base));
         }

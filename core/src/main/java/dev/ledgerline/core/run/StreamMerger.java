@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fills in a merged part's statistics, one band at a time. An input block that stays whole is copied as it is stored. The
- * other rows are gathered in one band's vectors, a quarter of the part at a time, so memory depends on neither the number
+ * other rows are gathered in one band's vectors, up to a quarter of the part at a time, so memory depends on neither the number
  * of inputs nor the number of columns. Not thread-safe.
  */
 final class StreamMerger {
@@ -111,7 +111,10 @@ final class StreamMerger {
     }
 
     private void writeRows(PartWriter part, Band band, int firstRow, int endRow) {
-        int step = Math.max(Layout.BLOCK_ROWS, Integer.highestOneBit(targets.length / STEPS_PER_PART));
+        // A block's vectors fit the processor's cache. Many inputs take longer steps, or each tile is read many times.
+        int step = Math.max(
+                Layout.BLOCK_ROWS,
+                Integer.highestOneBit(Math.min(scattered.size() * Layout.TILE_ROWS, targets.length / STEPS_PER_PART)));
         for (int from = firstRow; from < endRow; ) {
             pause.run();
             int to = Math.min(endRow, from + step);

@@ -2,6 +2,8 @@ package dev.ledgerline.core.run;
 
 import static dev.ledgerline.core.run.Checks.check;
 
+import java.util.Arrays;
+
 /** Decodes chosen rows of a tile's vectors straight into their places, and no others. Reusable, not thread-safe. */
 final class TileDecoder {
     private final BytesDecoder strings = new BytesDecoder();
@@ -13,6 +15,9 @@ final class TileDecoder {
     private int count;
     private int tileRows;
 
+    /** Whether the targets follow one another. */
+    private boolean isStretch;
+
     // The same for those that have a value, counted among the stored values.
     private final int[] storedPositions = new int[Layout.TILE_ROWS];
     private final int[] storedTargets = new int[Layout.TILE_ROWS];
@@ -20,11 +25,14 @@ final class TileDecoder {
     void startTile(int itsRows) {
         tileRows = itsRows;
         count = 0;
+        isStretch = true;
     }
 
     void choose(int rowOfTile, int target) {
         rows[count] = rowOfTile;
-        targets[count++] = target;
+        targets[count] = target;
+        isStretch &= target == targets[0] + count;
+        count++;
     }
 
     /** The targets must exist and be missing. */
@@ -51,33 +59,43 @@ final class TileDecoder {
     }
 
     private void read(ByteSource in, int stored, int[] positions, int[] places, int wanted, Vector into) {
-        boolean[] present = into.present;
+        if (isStretch && wanted == count) {
+            Arrays.fill(into.present, places[0], places[0] + wanted, true);
+        } else {
+            for (int i = 0; i < wanted; i++) {
+                into.present[places[i]] = true;
+            }
+        }
         if (into instanceof LongVector longs) {
-            scatter(PackedNumbers.readFrom(in, stored), positions, places, wanted, longs.values, present);
+            scatter(PackedNumbers.readFrom(in, stored), positions, places, wanted, longs.values);
         } else if (into instanceof DoubleVector doubles) {
             DoubleCodec.pickBits(in, stored, positions, wanted, numbers);
             for (int i = 0; i < wanted; i++) {
                 doubles.values[places[i]] = Double.longBitsToDouble(numbers[i]);
-                present[places[i]] = true;
             }
         } else if (into instanceof BytesVector text) {
             strings.pick(in, stored, positions, wanted, text, numbers);
             for (int i = 0; i < wanted; i++) {
                 text.starts[places[i]] = (int) (numbers[i] >>> Integer.SIZE);
                 text.lengths[places[i]] = (int) numbers[i];
-                present[places[i]] = true;
             }
         } else if (into instanceof Int128Vector wide) {
-            scatter(PackedNumbers.readFrom(in, stored), positions, places, wanted, wide.highs, present);
-            scatter(PackedNumbers.readFrom(in, stored), positions, places, wanted, wide.lows, present);
+            scatter(PackedNumbers.readFrom(in, stored), positions, places, wanted, wide.highs);
+            scatter(PackedNumbers.readFrom(in, stored), positions, places, wanted, wide.lows);
         }
     }
 
-    private static void scatter(
-            PackedNumbers packed, int[] positions, int[] places, int wanted, long[] values, boolean[] present) {
-        for (int i = 0; i < wanted; i++) {
-            values[places[i]] = packed.width() == 0 ? packed.base() : packed.get(positions[i]);
-            present[places[i]] = true;
+    private void scatter(PackedNumbers packed, int[] positions, int[] places, int wanted, long[] values) {
+        if (!isStretch || wanted < count) {
+            for (int i = 0; i < wanted; i++) {
+                values[places[i]] = packed.get(positions[i]);
+            }
+        } else if (packed.width() == 0) {
+            Arrays.fill(values, places[0], places[0] + wanted, packed.base());
+        } else {
+            for (int i = 0, first = places[0]; i < wanted; i++) {
+                values[first + i] = packed.get(positions[i]);
+            }
         }
     }
 }

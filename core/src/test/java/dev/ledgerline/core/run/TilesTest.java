@@ -79,6 +79,31 @@ class TilesTest {
         assertThat(run.ref().bytes() - without).isLessThan(1000 * (23L * bits / 8 + 3));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "0123456789",
+                "0123456789ABCDEF",
+                "0123456789abcdef",
+                "0123456789aBcDeF",
+                "0123456789ABCDEG",
+                "09:@af`g"
+            })
+    void digitsOfEitherCaseAndTheirNeighboursAreKept(String alphabet) {
+        List<Row> rows = rows(
+                300,
+                2,
+                Kind.BYTES,
+                row -> new String(
+                        random.ints(13, 0, alphabet.length())
+                                .map(alphabet::charAt)
+                                .toArray(),
+                        0,
+                        13));
+
+        assertSameRows(rows, Row.readAll(fixture.write(rows, STORED)));
+    }
+
     @Test
     void runsWithAndWithoutTilesMergeAlsoIfTheirTextIsLongAndUneven() {
         List<Row> rows = rows(9000, 5, Kind.BYTES, row -> row / 700 % 3 == 1 ? null : text(random.nextInt(600), 90));

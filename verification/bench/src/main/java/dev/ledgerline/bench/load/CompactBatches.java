@@ -49,9 +49,7 @@ record CompactBatches(RecordBatch dictionary, ByteBuffer texts) {
             Template template = templates[body.getShort(ids + row * Short.BYTES)];
             int rest = rests + body.getInt(offsets + row * Integer.BYTES);
             ByteBuffer path = template.path;
-            for (int i = 0; i < template.digitPlaces.length; i++) {
-                path.array()[template.digitPlaces[i]] = DIGITS[(body.array()[rest + (i >> 1)] >> ((~i & 1) * 4)) & 15];
-            }
+            spell(body.array(), rest, template.digitPlaces, path.array());
             if (template.gap >= 0) {
                 path = joined.clear()
                         .put(path.array(), 0, template.gap)
@@ -61,6 +59,14 @@ record CompactBatches(RecordBatch dictionary, ByteBuffer texts) {
             files.add(path.array(), 0, path.position(), body.getLong(sizes + row * Long.BYTES));
         }
         return files.build();
+    }
+
+    private static void spell(byte[] rests, int rest, int[] places, byte[] path) {
+        for (int i = 0; i < places.length; i += 2) {
+            int pair = rests[rest + i / 2];
+            path[places[Math.min(i + 1, places.length - 1)]] = DIGITS[pair & 15];
+            path[places[i]] = DIGITS[(pair >> 4) & 15];
+        }
     }
 
     private Template template(int id) {
