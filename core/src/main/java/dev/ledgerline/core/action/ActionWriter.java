@@ -17,6 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
  * caller bounds memory by how many rows it asks for at once. Not thread-safe.
  */
 public final class ActionWriter {
+    private static final int MOST_GUESSED_BYTES = 512 << 10;
     private static final byte[] ADD = literal("{\"add\":{\"path\":");
     private static final byte[] REMOVE = literal("{\"remove\":{\"path\":");
     private static final byte[] SIZE = literal(",\"size\":");
@@ -116,12 +117,17 @@ public final class ActionWriter {
     }
 
     private void adds(EntryBatch files, @Nullable RowBatch stats, int extraFlags, JsonBuffer out) {
+        int start = out.size();
         int[] offsets = files.pathOffsets();
         for (int i = 0; i < files.count(); i++) {
             out.raw(ADD).string(files.pathBytes(), offsets[i], offsets[i + 1] - offsets[i]);
             fileFields(files.size(i), files.modificationTime(i), files.flags(i) | extraFlags, out);
             partitionValues(files.partitionValues(), files.partitionId(i), out);
             endWithStats(stats, i, out);
+            if (i == 0 && stats != null) {
+                // Growing by steps would allocate three times as much.
+                out.makeRoom((int) Math.min(MOST_GUESSED_BYTES, 17L * (out.size() - start) / 16 * (files.count() - 1)));
+            }
         }
     }
 

@@ -37,7 +37,9 @@ abstract sealed class PathTemplate {
     static final class Digits extends PathTemplate {
         private static final long ONES = 0x0101010101010101L;
 
-        /** For each word of the paths, the bits in which some differ. */
+        // For each word: the first path, the bytes in which all agree, and those in which some differ.
+        private final long[] words;
+        private final long[] fixed;
         private final long[] differences;
 
         /** The places of the digits that differ: for up to eight at a time, {@code offset << 4 | count}. */
@@ -48,6 +50,12 @@ abstract sealed class PathTemplate {
         Digits(EntryBatch files, int first) {
             super(files, first);
             differences = new long[(length + Long.BYTES - 1) / Long.BYTES];
+            words = new long[differences.length];
+            fixed = new long[differences.length];
+            for (int i = 0, at = 0; i < words.length; i++, at += Long.BYTES) {
+                words[i] = word(paths, start + at, length - at);
+                fixed[i] = firstBytes(length - at);
+            }
         }
 
         /** The same for all paths that fit one template. */
@@ -65,20 +73,34 @@ abstract sealed class PathTemplate {
             if (itsLength != length) {
                 return false;
             }
-            long news = 0;
-            for (int at = 0; at < length; at += Long.BYTES) {
-                long own = word(paths, start + at, length - at);
-                long its = word(paths, itsStart + at, length - at);
-                if (own != its && ((own ^ its) & ~(digitsIn(own) & digitsIn(its))) != 0) {
-                    return false;
+            long misfits = 0;
+            for (int i = 0; i < words.length; i++) {
+                long its = LittleEndian.getLong(paths, itsStart + i * Long.BYTES);
+                misfits |= (its ^ words[i]) & fixed[i];
+                if (differences[i] != 0) {
+                    misfits |= differences[i] & ~digitsIn(its);
                 }
-                news |= (own ^ its) & ~differences[at / Long.BYTES];
             }
-            for (int at = 0; news != 0 && at < length; at += Long.BYTES) {
-                differences[at / Long.BYTES] |=
-                        word(paths, start + at, length - at) ^ word(paths, itsStart + at, length - at);
+            if (misfits != 0 && !tryWiden(itsStart)) {
+                return false;
             }
             members++;
+            return true;
+        }
+
+        private boolean tryWiden(int itsStart) {
+            for (int i = 0, at = 0; i < words.length; i++, at += Long.BYTES) {
+                long its = word(paths, itsStart + at, length - at);
+                if (((words[i] ^ its) & ~(digitsIn(words[i]) & digitsIn(its))) != 0) {
+                    return false;
+                }
+            }
+            for (int i = 0, at = 0; i < words.length; i++, at += Long.BYTES) {
+                // Digits differ in at most seven bits.
+                long differing = words[i] ^ word(paths, itsStart + at, length - at);
+                differences[i] |= (((differing + 0x7F * ONES) >>> 7) & ONES) * 0xFF;
+                fixed[i] &= ~differences[i];
+            }
             return true;
         }
 
@@ -126,8 +148,11 @@ abstract sealed class PathTemplate {
         }
 
         private static long word(byte[] paths, int at, int bytesLeft) {
-            long word = LittleEndian.getLong(paths, at);
-            return bytesLeft >= Long.BYTES ? word : word & ~(-1L << (bytesLeft * Byte.SIZE));
+            return LittleEndian.getLong(paths, at) & firstBytes(bytesLeft);
+        }
+
+        private static long firstBytes(int count) {
+            return count >= Long.BYTES ? -1 : ~(-1L << (count * Byte.SIZE));
         }
 
         /** All ones in each byte that is 0 to 9 or a to f. Each sum carries into a byte's top bit from its limit on. */

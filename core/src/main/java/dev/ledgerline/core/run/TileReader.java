@@ -69,7 +69,7 @@ final class TileReader {
                     decoder.read(vector, band.vectors[stream]);
                 }
             }
-            if (band.textBytes() > mostTextBytes) {
+            if (mostTextBytes < Long.MAX_VALUE && band.textBytes() > mostTextBytes) {
                 return false;
             }
         }
