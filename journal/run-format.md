@@ -119,6 +119,6 @@ The first working version (`2ae8630`) listed a row in 70–104 ns, wrote one in 
 | check sums; verify everything | | 0.1; 0.9 µs a row |
 | scattered rows **with** statistics | | 0.6 ms each; 16 µs at one row in 30 |
 
-The last line is the format's weak spot: such a row costs one block of every stream, so 10,000 of them take 6
-core-seconds. Plans leave statistics out unless asked. Merges are in
+The last line was the format's weak spot: such a row cost one block of every stream, so 10,000 of them took 6
+core-seconds. [Tiles](tiles.md) have since replaced those blocks. Merges are in
 [the note on sorting](external-sorting-and-checkpoints-in-parts.md).

@@ -16,7 +16,7 @@ final class Backlog {
     /** Some files, for any thread. Cutting the bitmaps is left to that thread, so that the others need not wait. */
     record Piece(List<Stretch> stretches, int files) {
         /** The rows that were added as a {@link Selection}. Returns once a remote store has fetched them, side by side. */
-        List<Selection> open(boolean withStats) {
+        List<Selection> open() {
             List<Selection> selections = new ArrayList<>();
             Prefetch prefetch = new Prefetch();
             for (Stretch stretch : stretches) {
@@ -33,7 +33,7 @@ final class Backlog {
         /** Replaces the batch's content by all the files. */
         void read(IndexReader reader, EntryBatch into) {
             into.clear(files);
-            open(false).forEach(selection -> into.addRows(selection.run(), selection.rows()));
+            open().forEach(selection -> into.addRows(selection.run(), selection.rows()));
             for (Stretch stretch : stretches) {
                 if (stretch instanceof OfIndex some) {
                     some.whole.read(some.run, some.skipped, some.skipped + some.count, reader, into);

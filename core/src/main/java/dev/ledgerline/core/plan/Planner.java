@@ -69,7 +69,7 @@ public final class Planner implements AutoCloseable {
                 pruner.nextWave().forEach(found -> backlog.add(found.selection()));
                 int filesEach = (int) Math.min(FILES_PER_VISIT, 64 + backlog.rows() / 32);
                 List<Backlog.Piece> pieces = backlog.take(Integer.MAX_VALUE, filesEach);
-                pruner.inParallel(pieces.size(), i -> pieces.get(i).open(false).forEach(visitor));
+                pruner.inParallel(pieces.size(), i -> pieces.get(i).open().forEach(visitor));
             }
         }
     }

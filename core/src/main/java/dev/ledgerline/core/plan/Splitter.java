@@ -112,7 +112,7 @@ final class Splitter {
             pruner.inParallel(
                     reads.size(),
                     i -> longest.accumulateAndGet(
-                            readPaths(reads.get(i).open(false), paths, i * SAMPLES_PER_READ), Math::max));
+                            readPaths(reads.get(i).open(), paths, i * SAMPLES_PER_READ), Math::max));
             if (longest.get() <= longestPathBytes) {
                 Arrays.sort(paths, Arrays::compareUnsigned);
                 return paths;

@@ -74,8 +74,8 @@ final class RunVerifier {
                 verifySegment(part, segment);
             }
             require(isAt(part.segments(), part.segments().zones()), part.object, "its last path is misstated");
-            for (StreamId stream : part.streams()) {
-                verifyStream(part, index, stream);
+            for (List<StreamId> band : Band.divide(part.streams())) {
+                verifyBand(part, index, band);
             }
             for (int block = 0; block < part.blockCount() && part.footer.hasMarks(); block++) {
                 verifyMarks(part, block);
@@ -111,25 +111,29 @@ final class RunVerifier {
         }
     }
 
-    private void verifyStream(Part part, int index, StreamId stream) {
-        Vector values = vectors[stream.kind().code()];
+    /** Block by block, since the streams of a band share their reads. */
+    private void verifyBand(Part part, int index, List<StreamId> streams) {
         if (part.blockCount() == 1 && !run.hasManifest()) {
             // Such a run states no bounds at all, so the block need only be readable.
-            blocks.read(part, stream, 0, values);
+            streams.forEach(
+                    stream -> blocks.read(part, stream, 0, vectors[stream.kind().code()]));
             return;
         }
-        Bounds stated = part.bounds(stream);
+        List<Bounds> stated = streams.stream().map(part::bounds).toList();
         // The bounds of a lone block are not stored, so they have just been worked out from its rows.
         for (int block = 0; block < part.blockCount() && part.blockCount() > 1; block++) {
-            blocks.read(part, stream, block, values);
-            presentRows = presentRows.length < values.size ? new int[values.size] : presentRows;
-            Bounds actual = Bounds.of(values, presentRows);
-            require(stated.sameZone(block, actual, 0), part.object, "a block's bounds are misstated");
+            for (int i = 0; i < streams.size(); i++) {
+                Vector values = vectors[streams.get(i).kind().code()];
+                blocks.read(part, streams.get(i), block, values);
+                presentRows = presentRows.length < values.size ? new int[values.size] : presentRows;
+                Bounds actual = Bounds.of(values, presentRows);
+                require(stated.get(i).sameZone(block, actual, 0), part.object, "a block's bounds are misstated");
+            }
         }
-        if (run.hasManifest()) {
+        for (int i = 0; i < streams.size() && run.hasManifest(); i++) {
             partBounds
-                    .computeIfAbsent(stream, absent -> Bounds.empty(stream.kind(), run.partCount()))
-                    .cover(index, stated, 0, part.blockCount());
+                    .computeIfAbsent(streams.get(i), stream -> Bounds.empty(stream.kind(), run.partCount()))
+                    .cover(index, stated.get(i), 0, part.blockCount());
         }
     }
 
