@@ -64,38 +64,8 @@ public final class EntryCursor {
         if (target == ChosenRows.NONE) {
             return false;
         }
-        if (chosenRows != null
-                && run.recent != null
-                && (open == null || !open.part().contains(target))) {
-            jumpTo(target, run.recent);
-        } else {
-            moveTo(target);
-        }
+        moveTo(target);
         return true;
-    }
-
-    /** Onto a row of a part that is not open. */
-    private void jumpTo(int target, RecentEntries recent) {
-        RecentEntries.Entry known = recent.find(target);
-        if (known == null) {
-            moveTo(target);
-            if (recent.admits(pathLength)) {
-                recent.add(new RecentEntries.Entry(
-                        row, Arrays.copyOf(path, pathLength), size, modificationTime, partitionAndFlags));
-                recent.addDictionary(run.partOf(row), partitionDictionary());
-            }
-            return;
-        }
-        open = null;
-        pageEndRow = 0;
-        dictionary = recent.dictionaryOf(run.partOf(target));
-        row = target;
-        pathLength = known.path().length;
-        path = path.length < pathLength ? new byte[pathLength + pathLength / 4] : path;
-        System.arraycopy(known.path(), 0, path, 0, pathLength);
-        size = known.size();
-        modificationTime = known.modificationTime();
-        partitionAndFlags = known.partitionAndFlags();
     }
 
     /** Moves onto a row, in either direction. Chosen rows up to it are passed for good. */

@@ -17,16 +17,9 @@ public final class PageIn {
 
     /** The rows must not change until {@link #await} returns. */
     public void addRows(Run run, RoaringBitmap rows) {
-        int openPart = -1;
         for (long next = run.isRemote() ? rows.nextValue(0) : -1; next >= 0; ) {
             int row = (int) next;
             int part = run.partOf(row);
-            // As in a cursor, which asks for recent entries until it has had to open the part.
-            if (part != openPart && run.recent != null && run.recent.find(row) != null) {
-                next = rows.nextValue(row + 1);
-                continue;
-            }
-            openPart = part;
             int first = run.partFirstRow(part);
             int end = first
                     + Math.min(run.partRows(part), ((row - first) / Layout.SEGMENT_ROWS + 1) * Layout.SEGMENT_ROWS);

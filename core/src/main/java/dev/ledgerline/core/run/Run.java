@@ -28,15 +28,9 @@ public final class Run {
     private volatile @Nullable Footer manifest;
 
     final @Nullable Staging staging;
-    final @Nullable RecentEntries recent;
 
     Run(RunRef ref, IntFunction<RunObject> opener, RunKeys keys) {
-        this(ref, opener, keys, null);
-    }
-
-    Run(RunRef ref, IntFunction<RunObject> opener, RunKeys keys, @Nullable RecentEntries recent) {
         this.keyIndexes = keys;
-        this.recent = recent;
         this.ref = ref;
         this.opener = opener;
         this.objects = new RunObject[ref.parts() + 1];
@@ -50,7 +44,6 @@ public final class Run {
         this.objects = same.objects;
         this.manifest = same.manifest;
         this.staging = staging;
-        this.recent = same.recent;
     }
 
     /** The same run, whose whole rows {@link BlockReader#readRows} may read through {@code staging}. */

@@ -82,7 +82,7 @@ public final class Runs {
             return inline;
         }
         IntFunction<RunObject> opener = part -> new StoredObject(ref.id(), part, store, location, resources.cache());
-        long bytes = (ref.parts() + 1L) * OPEN_OBJECT_BYTES + (long) ref.parts() * RecentEntries.MOST_BYTES_PER_PART;
+        long bytes = (ref.parts() + 1L) * OPEN_OBJECT_BYTES;
         if (!isCached() || bytes > resources.cache().capacityBytes() / LARGEST_SHARE_OF_CACHE) {
             return new Run(ref, opener, openKeys(ref));
         }
@@ -90,7 +90,7 @@ public final class Runs {
         Key key = new Key(ref.id(), store);
         Run run = resources.cache().peek(key);
         if (run == null || !run.ref().agreesWith(ref)) {
-            run = new Run(ref, opener, openKeys(ref), new RecentEntries(ref.parts()));
+            run = new Run(ref, opener, openKeys(ref));
             resources.cache().put(key, run, bytes);
         }
         return run;
