@@ -2,11 +2,13 @@ package dev.ledgerline.core.index;
 
 import dev.ledgerline.core.interval.PackedIntervals;
 import dev.ledgerline.core.interval.Sieve;
+import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.ByteSource;
 import dev.ledgerline.core.run.PackedNumbers;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class IndexReader {
     private static final int LEAVES_PER_SLICE = 256;
 
+    /** A column's branches take a byte for every 12 rows. A smaller cache is better spent on heads and dead rows. */
+    private static final long LEAST_CACHE_BYTES = 64 << 20;
+
+    /** A search that reads more, as of a long list, reads them in sequence. */
+    private static final int MOST_CACHED_BRANCHES = 8;
+
+    private record BranchKey(long nonce, long address) {}
+
+    private final @Nullable Cache branches;
     final PageReader pages;
 
     private final Leaf leaf = new Leaf();
@@ -25,11 +36,17 @@ public final class IndexReader {
     private int[] passed = new int[TreeWriter.MOST_LEAVES_OF_BRANCH];
 
     public IndexReader() {
-        this(false);
+        this(false, null);
     }
 
-    IndexReader(boolean fromStore) {
-        pages = new PageReader(fromStore);
+    /** Keeps the branches that narrow searches read in {@code cache}, if that has room to spare. */
+    public IndexReader(Cache cache) {
+        this(false, cache.capacityBytes() >= LEAST_CACHE_BYTES ? cache : null);
+    }
+
+    IndexReader(boolean fromStore, @Nullable Cache branches) {
+        this.pages = new PageReader(fromStore);
+        this.branches = branches;
     }
 
     /** The pages under the root in which a file may pass. Reads nothing. */
@@ -50,6 +67,13 @@ public final class IndexReader {
         }
         Pages leaves = new Pages();
         try {
+            if (branches != null && underRoot.count() <= MOST_CACHED_BRANCHES) {
+                for (int i = 0; i < underRoot.count(); i++) {
+                    byte[] page = branch(branches, index.head.pieces, underRoot.addresses, i);
+                    searchBranch(open(page), keysOf(index), underRoot.addresses[i], underRoot.sieves[i], leaves);
+                }
+                return leaves;
+            }
             for (int from = 0, to; from < underRoot.count() && leaves.count() <= most; from = to) {
                 to = Math.min(underRoot.count(), 4 * from + 8);
                 pages.read(
@@ -65,6 +89,20 @@ public final class IndexReader {
             index.noteDamage(damage);
             return null;
         }
+    }
+
+    private byte[] branch(Cache cache, Pieces pieces, long[] addresses, int number) {
+        Supplier<byte[]> read = () -> {
+            byte[] copy = new byte[Pages.lengthOf(addresses[number]) - Integer.BYTES + ByteSource.SLACK_BYTES];
+            pages.read(
+                    pieces,
+                    addresses,
+                    number,
+                    number + 1,
+                    (same, page) -> System.arraycopy(page.bytes, page.position, copy, 0, page.remaining()));
+            return copy;
+        };
+        return cache.get(new BranchKey(pieces.nonce, addresses[number]), read, page -> page.length);
     }
 
     private void searchBranch(ByteSource page, PackedIntervals hulls, long address, Sieve sieve, Pages leaves) {

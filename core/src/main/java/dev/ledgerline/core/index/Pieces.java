@@ -22,7 +22,7 @@ final class Pieces {
 
     private final Store store;
     private final String headName;
-    private final long nonce;
+    final long nonce;
     private final List<Integer> sizes;
     private final List<String> names;
 

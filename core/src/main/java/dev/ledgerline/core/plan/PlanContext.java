@@ -35,7 +35,7 @@ final class PlanContext {
         synchronized (idleTools) {
             tools = idleTools.poll();
         }
-        return tools == null ? new PruneBuffers() : tools;
+        return tools == null ? new PruneBuffers(resources.cache()) : tools;
     }
 
     /** Idle tools are outside the budget, so between them they keep only a small part of the plans' share. */

@@ -133,9 +133,9 @@ final class Pruner implements AutoCloseable {
         indexUse.joinWaiters();
     }
 
-    /** Says that the files' entries will be read, so that leaves are worth holding. */
+    /** Says that the files' entries will be read, so that searches hold them. */
     void keepEntries() {
-        room.holdLeaves();
+        room.holdEntries();
     }
 
     /** Whether a patient plan throws {@link IndexPending} instead of waiting. */
@@ -187,7 +187,9 @@ final class Pruner implements AutoCloseable {
     }
 
     private void fetchIndexes() {
-        if (terms.isEmpty() || files.stream().noneMatch(run -> run.run().isRemote())) {
+        if (terms.isEmpty()
+                || !range.equals(KeyRange.ALL)
+                || files.stream().noneMatch(run -> run.run().isRemote())) {
             return;
         }
         List<PlanTerm> required = rule instanceof Rule.AllOf all

@@ -29,7 +29,7 @@ final class SearchRoom implements Matches.Room {
         this.budget = budget;
     }
 
-    synchronized void holdLeaves() {
+    synchronized void holdEntries() {
         holdsEntries = true;
     }
 
