@@ -23,6 +23,7 @@ Only the last was built.
 - For bounds, the set is halved until a piece has at most 16,384 values, and a piece whose span no file meets is passed over.
 - A run's matching rows are cached, and those of a large run are stored beside the set for other coordinators. Tasks wait for one join. At first the check of later commits waited too, which reading showed could hold up the sequencer.
 - The log does not name sets. A merge takes the slot of its oldest set into its id, and cleanup's horizon already stops there.
+- So only an open merge shows that a missing set is lost, and not expired or made up. Its tasks, its commit and `verify` report `corrupt`. At first they blamed the request or saw nothing, and the failure kept later merges from expiring.
 - A read is bound to the key columns of its own version. With the newest, an alter would have changed an open merge's tasks.
 - Spark evaluates the source once before it sends the keys, also for a `MERGE` that only inserts. Otherwise a source that varies could insert a key whose file was not planned.
 

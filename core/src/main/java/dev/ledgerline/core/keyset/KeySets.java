@@ -13,12 +13,15 @@ import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -37,6 +40,22 @@ public record KeySets(Storage storage, Planner planner) {
         return condition.keySets().stream()
                 .mapToLong(term -> idOf(term).bornSlot())
                 .reduce(slot, Math::min);
+    }
+
+    /** Runs work for an open merge. Cleanup spares its sets, so one that is missing has been lost. */
+    public static <T> T forOpenMerge(Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (NoSuchKeySetException e) {
+            throw e.asLoss();
+        }
+    }
+
+    /** Reads the sets of {@code condition} past the cache, and returns the runs of their values. */
+    public static List<RunRef> runsOf(Storage storage, Condition condition) {
+        return condition.keySets().stream()
+                .flatMap(term -> Stream.ofNullable(read(storage, idOf(term)).values()))
+                .toList();
     }
 
     /** Hides the files that the key sets of {@code condition} rule out, and leaves its rule to the planner. */
@@ -93,7 +112,10 @@ public record KeySets(Storage storage, Planner planner) {
         RunId id = idOf(term);
         OpenKeySet set = storage.resources()
                 .cache()
-                .getShared(new CacheKey(storage.store(), id), () -> read(id), OpenKeySet::retainedBytes);
+                .getShared(
+                        new CacheKey(storage.store(), id),
+                        () -> new OpenKeySet(storage, planner, id, read(storage, id)),
+                        OpenKeySet::retainedBytes);
         if (set.column() != term.column().ordinal()) {
             throw LedgerlineException.badRequest("The key set " + id + " was made for another column than '"
                     + term.column().name() + "'. Make one for each column.");
@@ -101,13 +123,12 @@ public record KeySets(Storage storage, Planner planner) {
         return set;
     }
 
-    private OpenKeySet read(RunId id) {
+    private static KeySet read(Storage storage, RunId id) {
         KeySet set = Envelope.KEY_SET.read(storage.store(), KeySet.objectName(id), KeySet.class);
         if (set == null) {
-            throw LedgerlineException.badRequest(
-                    "This table has no key set " + id + ". It may have expired: send its keys again.");
+            throw new NoSuchKeySetException(id);
         }
-        return new OpenKeySet(storage, planner, id, set);
+        return set;
     }
 
     private static RunId idOf(Condition.InKeySet term) {

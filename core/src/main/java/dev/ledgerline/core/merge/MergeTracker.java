@@ -12,6 +12,7 @@ import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.commit.ReadCheck;
 import dev.ledgerline.core.job.Grant;
 import dev.ledgerline.core.job.Leases;
+import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.plan.HeldCondition;
@@ -22,6 +23,7 @@ import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -159,7 +161,7 @@ public final class MergeTracker {
 
     /**
      * Keeps each open merge's conflict check and look-ups up to date, as far as memory allows, so that its commit is quick.
-     * Expires idle ones.
+     * Expires idle ones. Damage to one merge is thrown only once the others have been tended.
      *
      * @param isAtHand whether a run of a result can be read without asking the store
      */
@@ -167,15 +169,27 @@ public final class MergeTracker {
         TableState state = table.head().peek();
         boolean leads = table.head().leads(state);
         watches.keySet().removeIf(id -> !leads || state.merge(id).isEmpty());
+        CorruptException damage = null;
         for (Entry.MergeOpened merge : leads ? state.merges() : List.<Entry.MergeOpened>of()) {
-            Watch watch = watch(merge);
-            watch.listResults();
-            if (watch.isIdle()) {
-                LOG.info("Abandoning merge {} of {}, which has been idle for {}", merge.id(), table.name(), MAX_IDLE);
-                abandon(state.id(), merge.id());
-            } else {
-                watch.follow(isAtHand);
+            try {
+                tend(state, merge, isAtHand);
+            } catch (CorruptException e) {
+                damage = e;
             }
+        }
+        if (damage != null) {
+            throw damage;
+        }
+    }
+
+    private void tend(TableState state, Entry.MergeOpened merge, Predicate<RunId> isAtHand) {
+        Watch watch = watch(merge);
+        watch.listResults();
+        if (watch.isIdle()) {
+            LOG.info("Abandoning merge {} of {}, which has been idle for {}", merge.id(), table.name(), MAX_IDLE);
+            abandon(state.id(), merge.id());
+        } else {
+            watch.follow(isAtHand);
         }
     }
 
@@ -311,7 +325,7 @@ public final class MergeTracker {
         /** Runs {@code work} and releases {@link #checking}. */
         private long whileChecking(LongSupplier work) {
             try {
-                return work.getAsLong();
+                return KeySets.forOpenMerge(work::getAsLong);
             } catch (LedgerlineException e) {
                 // It may hold on to a damaged run, or still be in the sequencer's hands.
                 if (e.code() == ErrorCode.CORRUPT || e.code() == ErrorCode.OUTCOME_UNKNOWN) {

@@ -158,11 +158,11 @@ public final class Merges {
             MergePlan plan =
                     new MergeObjects(storage, requireTask(head, id, task).id()).plan();
             View view = View.of(table.at(head, plan.readVersion()), storage);
-            return work.apply(new MergeTask(
+            return KeySets.forOpenMerge(() -> work.apply(new MergeTask(
                     view,
                     plan.request().where(),
                     ReadCheck.columnsOf(table, head, plan.readVersion()),
-                    plan.tasks().get(task)));
+                    plan.tasks().get(task))));
         }));
     }
 

@@ -92,7 +92,8 @@ final class OpenTable {
         this.leases = new WorkerLeases(table, router, recovery);
         this.verification = new SharedJob<>(
                 resources.platform(),
-                () -> IoClass.UPKEEP.call(() -> IndexCheck.addTo(Verifier.verify(table), table, planner.indexes())));
+                () -> IoClass.UPKEEP.call(
+                        () -> IndexCheck.addTo(Verifier.verify(table, planner), table, planner.indexes())));
     }
 
     String name() {

@@ -2,13 +2,17 @@ package dev.ledgerline.core.verify;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.merge.MergeObjects;
 import dev.ledgerline.core.merge.MergePlan;
+import dev.ledgerline.core.plan.HeldCondition;
+import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.replay.Roots;
 import dev.ledgerline.core.run.Run;
@@ -35,6 +39,7 @@ final class ObjectCheck {
     private static final int RUNS_AT_ONCE = 256;
 
     private final Storage storage;
+    private final Planner planner;
     private final Log log;
     private final Roots roots;
     private final Readers readers;
@@ -45,8 +50,9 @@ final class ObjectCheck {
     private final Set<RunId> checked = ConcurrentHashMap.newKeySet();
 
     /** @param log one that has nothing cached yet, and {@code roots} likewise */
-    ObjectCheck(Storage storage, Log log, Roots roots) {
+    ObjectCheck(Storage storage, Planner planner, Log log, Roots roots) {
         this.storage = storage;
+        this.planner = planner;
         this.log = log;
         this.roots = roots;
         this.readers = new Readers(storage.resources());
@@ -90,12 +96,16 @@ final class ObjectCheck {
         }
     }
 
-    void merge(Entry.MergeOpened merge) {
+    void merge(Entry.MergeOpened merge, TableDefinition table) {
         MergeObjects stored = new MergeObjects(storage, merge.id());
-        String plan = merge.id().objectName("plan");
+        String name = merge.id().objectName("plan");
         check(() -> {
-            if (Envelope.MERGE_PLAN.read(storage.store(), plan, MergePlan.class) == null) {
-                throw CorruptException.missing(plan);
+            MergePlan plan = Envelope.MERGE_PLAN.read(storage.store(), name, MergePlan.class);
+            if (plan == null) {
+                throw CorruptException.missing(name);
+            }
+            try (HeldCondition where = planner.parse(plan.request().where(), table)) {
+                sums(KeySets.forOpenMerge(() -> KeySets.runsOf(storage, where.condition())).stream());
             }
         });
         for (int task : stored.finishedTasks(merge.tasks())) {

@@ -8,6 +8,7 @@ import dev.ledgerline.core.commit.ClaimCopies;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.disk.SpillOverlay;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.replay.Roots;
 import dev.ledgerline.core.run.RunId;
@@ -41,13 +42,13 @@ public final class Verifier {
     private final Storage scratch;
 
     /** Has a log and roots of its own, since the table's answer from their caches. */
-    private Verifier(TableLog table, Spill spill) {
+    private Verifier(TableLog table, Planner planner, Spill spill) {
         this.table = table;
         this.storage = table.storage();
         this.log = new Log(storage, table.binding());
         table.head().peek().chain().inform(log.terms());
         this.roots = new Roots(storage, log);
-        this.found = new ObjectCheck(storage, log, roots);
+        this.found = new ObjectCheck(storage, planner, log, roots);
         this.overlay = new SpillOverlay(storage.store(), spill);
         this.scratch = new Storage(overlay, new Runs(overlay, storage.resources()), storage.resources());
     }
@@ -56,9 +57,9 @@ public final class Verifier {
      * Replays from the oldest root. What cleanup deletes meanwhile is no damage, so if that overtakes the replay, it is
      * done again from nearer the end of the log.
      */
-    public static VerifyReport verify(TableLog table) {
+    public static VerifyReport verify(TableLog table, Planner planner) {
         try {
-            return verifyServed(table);
+            return verifyServed(table, planner);
         } catch (CorruptException loss) {
             if (!table.head().isStopped()) {
                 throw loss;
@@ -68,14 +69,14 @@ public final class Verifier {
         }
     }
 
-    private static VerifyReport verifyServed(TableLog table) {
+    private static VerifyReport verifyServed(TableLog table, Planner planner) {
         for (int attempt = 0; attempt < ATTEMPTS; ) {
             TableState logged = table.current();
             TableState head = table.versions().owed(logged);
             long startSlot = head.slot() - ((head.slot() - head.firstSlot()) >> attempt);
             VerifyReport report;
             try (Spill spill = table.storage().resources().disk().newSpill()) {
-                report = new Verifier(table, spill).run(head, startSlot);
+                report = new Verifier(table, planner, spill).run(head, startSlot);
             }
             if (report.problems().isEmpty() && startSlot == head.firstSlot()) {
                 table.versions().foundWhole(head);
@@ -97,7 +98,7 @@ public final class Verifier {
                 .claims()
                 .forEach(claim -> found.check(() -> copies.problems(claim).forEach(found::report)));
         found.roots(head, startSlot);
-        head.merges().forEach(found::merge);
+        head.merges().forEach(merge -> found.merge(merge, head.definition()));
         AtomicBoolean hasLostSlot = new AtomicBoolean();
         found.slots(head, startSlot, loss -> {
             if (!hasLostSlot.getAndSet(true)) {

@@ -13,6 +13,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.merge.MergeTracker;
 import dev.ledgerline.core.table.Cluster.Node;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,6 +166,48 @@ class KeySetMergesTest {
                 .hasMessageContaining("expired");
         assertRefused(ErrorCode.BAD_REQUEST, () -> table().merges().open(request))
                 .hasMessageContaining("expired");
+    }
+
+    @Test
+    void theLossOfAnOpenMergesSetIsDamageThatNamesIt() {
+        MergeInfo merge = ready(by(1002), remove("b"));
+        String lost = loseTheOnlySet();
+
+        assertRefused(ErrorCode.CORRUPT, () -> table().merges().commit(merge.id()))
+                .hasMessageContaining(lost);
+        Node node = cluster.start();
+        assertRefused(
+                        ErrorCode.CORRUPT,
+                        () -> node.table().merges().reading(merge.id(), 0, task -> KeyedFiles.plan(node.ledger, task)))
+                .hasMessageContaining(lost);
+        assertThat(table().verify().problems()).singleElement().asString().contains(lost);
+
+        table().merges().abandon(merge.id());
+        assertThat(table().verify().problems()).isEmpty();
+    }
+
+    @Test
+    void aDamagedMergeDoesNotKeepALaterOneFromExpiring() {
+        MergeInfo damaged = table().merges().open(by(1002));
+        loseTheOnlySet();
+        Node node = cluster.start();
+        node.table().merges().open(MergeRequest.of("id = 1001", 1));
+        node.ledger.tidy();
+
+        cluster.clock.advance(MergeTracker.MAX_IDLE.plusMinutes(1));
+        node.table().merges().renewLease(damaged.id(), 0);
+        node.ledger.tidy();
+
+        assertThat(node.table().merges().list()).extracting(MergeInfo::id).containsExactly(damaged.id());
+    }
+
+    private String loseTheOnlySet() {
+        List<String> sets = cluster.objects("runs/").stream()
+                .filter(name -> name.endsWith(".key-set"))
+                .toList();
+        assertThat(sets).hasSize(1);
+        cluster.store.objects().delete(sets);
+        return sets.get(0).substring(cluster.logFolder().length());
     }
 
     private static void outliveJobs(Node node) {
