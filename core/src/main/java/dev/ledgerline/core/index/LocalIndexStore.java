@@ -73,7 +73,12 @@ final class LocalIndexStore implements Store {
     public byte @Nullable [] read(String name) {
         CacheFile file = fileOf(name);
         byte[] content = new byte[file == null ? 0 : (int) Math.min(file.size(), LARGEST_WHOLE_READ_BYTES)];
-        return file != null && file.read(0, content, 0, content.length) ? content : null;
+        if (file != null && file.read(0, content, 0, content.length)) {
+            return content;
+        }
+        // One that was cut short must not keep its name taken.
+        delete(List.of(name));
+        return null;
     }
 
     @Override
