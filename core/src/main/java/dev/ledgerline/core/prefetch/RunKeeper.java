@@ -43,6 +43,7 @@ public final class RunKeeper {
     private static final int ENTRY_BYTES = 48;
 
     private static final int FETCHED_AT_ONCE = 16;
+    private static final int HEADS_AT_ONCE = 48;
 
     /** A round lasts as long as its slowest request, and a merge's results come faster than short rounds could take them. */
     private static final int SMALL_THINGS_PER_ROUND = 96;
@@ -126,15 +127,17 @@ public final class RunKeeper {
         // commit.
         IoClass ioClass = isSmall(first) ? IoClass.FOREGROUND : IoClass.FILL_AHEAD;
         Lock oneCore = storage.platform().newLock();
-        ioClass.run(
-                () -> storage.resources().cores().forEachBlocking(together, isCached ? FETCHED_AT_ONCE : 1, each -> {
-                    boolean succeeded = false;
-                    try {
-                        succeeded = fetch(each, holdings, oneCore);
-                    } finally {
-                        holdings.note(each, succeeded);
-                    }
-                }));
+        ioClass.run(() -> storage.resources()
+                .cores()
+                .forEachBlocking(
+                        together, !isCached ? 1 : first.need() == Need.HEAD ? HEADS_AT_ONCE : FETCHED_AT_ONCE, each -> {
+                            boolean succeeded = false;
+                            try {
+                                succeeded = fetch(each, holdings, oneCore);
+                            } finally {
+                                holdings.note(each, succeeded);
+                            }
+                        }));
     }
 
     private static boolean isSmall(Wanted wanted) {
@@ -267,7 +270,10 @@ public final class RunKeeper {
                     .filter(column -> indexes.isSuspect(run, column))
                     .forEach(column -> indexes.check(run, column));
             return switch (wanted.need()) {
-                case HEAD -> indexes.open(run, wanted.column()) != null;
+                case HEAD -> {
+                    var unused = run.streams();
+                    yield indexes.open(run, wanted.column()) != null;
+                }
                 case ENTRIES -> fetchEntries(run, wanted.columns(), holdings, oneCore);
                 case KEYS -> throw new IllegalArgumentException("Keys are fetched by object.");
                 case FILTERS -> storage.runs().fetchFilters(run.ref());
