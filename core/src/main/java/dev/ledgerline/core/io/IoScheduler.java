@@ -38,6 +38,7 @@ public final class IoScheduler {
     private static final int MOST_HEDGES = 3;
     private static final int READ_HEDGES_PER_SECOND = 5;
     private static final int SLOT_HEDGES_PER_SECOND = 12;
+    private static final int TWINS_PER_SECOND = 60;
     private static final Duration LONG_WAIT = Duration.ofHours(1);
 
     /** Calls that take about the same time. */
@@ -46,6 +47,8 @@ public final class IoScheduler {
         WRITE,
         /** May take several requests. */
         LONG_WRITE,
+        /** A write that commits wait for, and that does not get in the way of its own copy. */
+        SLOT,
         LIST
     }
 
@@ -56,6 +59,7 @@ public final class IoScheduler {
     /** Every commit in flight waits for a late slot, so no crowd of reads may spend what would resend it. */
     private final HedgeBudget slotHedgeBudget;
 
+    private final HedgeBudget twinBudget;
     private final ByteBudget byteBudget;
     private final Map<Kind, Latencies> ofLog = new EnumMap<>(Kind.class);
     private final Map<Kind, Latencies> ofForeground = new EnumMap<>(Kind.class);
@@ -71,6 +75,7 @@ public final class IoScheduler {
         this.connections = new Connections(platform, mostCalls);
         this.hedgeBudget = new HedgeBudget(platform, READ_HEDGES_PER_SECOND);
         this.slotHedgeBudget = new HedgeBudget(platform, SLOT_HEDGES_PER_SECOND);
+        this.twinBudget = new HedgeBudget(platform, TWINS_PER_SECOND);
         this.byteBudget = new ByteBudget(platform);
         for (Kind kind : Kind.values()) {
             ofLog.put(kind, new Latencies());
@@ -161,6 +166,7 @@ public final class IoScheduler {
         private final Supplier<T> call;
         private final Latencies latencies;
         private final boolean isSlot;
+        private final boolean wantsTwin;
         private final HedgeBudget budget;
         private final Queue<Outcome<T>> outcomes = new ConcurrentLinkedQueue<>();
         private final Semaphore ended = new Semaphore(0);
@@ -172,9 +178,11 @@ public final class IoScheduler {
             this.ioClass = ioClass;
             this.bytes = bytes;
             this.call = call;
-            this.isSlot = kind == Kind.WRITE || kind == Kind.LONG_WRITE;
+            this.isSlot = kind != Kind.READ && kind != Kind.LIST;
             this.budget = isSlot ? slotHedgeBudget : hedgeBudget;
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
+            // The quicker of two is a fifth quicker at the median, which no later copy can be.
+            this.wantsTwin = kind == Kind.SLOT && bytes <= SMALL_BYTES && latencies.varyWidely();
         }
 
         T run(Connections.Place first) {
@@ -182,6 +190,9 @@ public final class IoScheduler {
             // Slots are confirmed in order, so a commit waits for the slowest of several.
             long dueNanos = (isSlot ? latencies.slowNanos() : latencies.lateNanos()) + bytes * NANOS_PER_BYTE;
             send(first);
+            if (wantsTwin) {
+                hedgeIfAffordable(twinBudget);
+            }
             while (true) {
                 long waitedNanos = platform.nanoTime() - startNanos;
                 boolean mayHedge =
@@ -194,14 +205,14 @@ public final class IoScheduler {
                 } else if (Thread.currentThread().isInterrupted()) {
                     throw new NoAnswerException("the wait for the store was interrupted");
                 } else if (mayHedge) {
-                    hedgeIfAffordable();
+                    hedgeIfAffordable(budget);
                     dueNanos *= 2;
                 }
             }
         }
 
-        private void hedgeIfAffordable() {
-            Connections.Place place = budget.trySpend() ? connections.tryTake(table, ioClass) : null;
+        private void hedgeIfAffordable(HedgeBudget payer) {
+            Connections.Place place = payer.trySpend() ? connections.tryTake(table, ioClass) : null;
             if (place != null) {
                 hedged++;
                 hedges.increment();

@@ -56,6 +56,11 @@ final class Latencies {
         return medianNanos * 5 / 4 + NOISE_NANOS;
     }
 
+    /** Whether the slow calls take far longer than the usual one, and by more than a busy processor would add. */
+    synchronized boolean varyWidely() {
+        return medianNanos > 6 * NOISE_NANOS && p95Nanos > medianNanos * 3 / 2;
+    }
+
     private long[] sorted(int from, int to) {
         long[] copy = Arrays.copyOfRange(nanos, from, to);
         Arrays.sort(copy);

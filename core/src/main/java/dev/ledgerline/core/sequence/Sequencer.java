@@ -35,7 +35,7 @@ public final class Sequencer {
     private static final int PREPARATIONS = 6;
 
     /** Slots that are not full are spread over the time of one write, or they would all leave together and then none. */
-    private static final int SLOTS_PER_WRITE = 10;
+    private static final int SLOTS_PER_WRITE = 14;
 
     private static final int WORTH_A_SLOT = 48;
 

@@ -46,7 +46,7 @@ public final class ScheduledStore extends ForwardingStore {
 
     @Override
     public void put(String name, ByteBuffer content) {
-        hedged(name, Kind.WRITE, content.remaining(), () -> {
+        hedged(name, Kind.SLOT, content.remaining(), () -> {
             inner.put(name, content.duplicate());
             return true;
         });

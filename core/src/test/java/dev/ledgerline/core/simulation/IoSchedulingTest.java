@@ -49,6 +49,20 @@ class IoSchedulingTest {
     }
 
     @Test
+    void slotsAreSentTwiceAtOnceWhereTimesVary() {
+        run(() -> callLog(Kind.SLOT, 50, 20, () -> distant(50, 140)));
+
+        assertThat(percentile(50)).isLessThan(44);
+    }
+
+    @Test
+    void slotsAreSentOnceWhereTimesDoNotVary() {
+        run(() -> callLog(Kind.SLOT, 50, 20, () -> 50 + random.nextInt(5)));
+
+        assertThat(io.hedges()).isLessThan(io.calls() / 20);
+    }
+
+    @Test
     void aStoreThatOnlyFailsEarnsNoHedges() {
         run(() -> callLog(Kind.READ, 100, 5, () -> {
             pass(500);
