@@ -52,10 +52,10 @@ public final class Terms {
         Slot fence = IoClass.LOG
                 .call(() -> Optional.ofNullable(Envelope.SLOT.read(store, name, Slot.class)))
                 .orElse(null);
-        if (fence != null && !store.isRemote() && !firstSlots.containsKey(ordinal)) {
+        if (fence != null && !firstSlots.containsKey(ordinal)) {
             // A file server that restarts before the sync takes the link back, and the sync says nothing of that.
             store.makeDurable(name);
-            if (!fence.equals(Envelope.SLOT.read(store, name, Slot.class))) {
+            if (!store.isRemote() && !fence.equals(Envelope.SLOT.read(store, name, Slot.class))) {
                 return readFence(ordinal);
             }
         }
