@@ -86,13 +86,14 @@ final class Succession {
         return !address.isEmpty() && !peers.self().isEmpty() && !address.equals(peers.self());
     }
 
-    /** Puts a reader's question to a sequencer. Amid a failover it gets the time of a short ping, and counts as one. */
+    /** Puts a reader's question to a sequencer. Amid a failover it gets the time of a short ping, counts as one, and is not repeated. */
     byte[] ask(String address, Duration patience, Function<Duration, byte[]> question) {
         long startNanos = platform.nanoTime();
-        byte[] answer = question.apply(
-                health.hasLostOneSince(startNanos - FAILOVER.toNanos()) && patience.compareTo(QUIET) > 0
-                        ? QUIET
-                        : patience);
+        boolean isAmidFailover = health.hasLostOneSince(startNanos - FAILOVER.toNanos());
+        if (isAmidFailover && isSilent(address)) {
+            return new byte[0];
+        }
+        byte[] answer = question.apply(isAmidFailover && patience.compareTo(QUIET) > 0 ? QUIET : patience);
         long nowNanos = platform.nanoTime();
         if (answer.length == 0 && nowNanos - startNanos >= QUIET.toNanos()) {
             health.leftUnanswered(address, nowNanos);

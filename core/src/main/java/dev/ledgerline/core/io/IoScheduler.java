@@ -252,6 +252,9 @@ public final class IoScheduler {
 
         private void answeredIn(long nanos) {
             budget.earn();
+            if (wantsTwin) {
+                twinBudget.earn();
+            }
             boolean slowly = (bytes <= SMALL_BYTES || ioClass != IoClass.LOG) && latencies.add(nanos);
             if (ioClass == IoClass.LOG) {
                 byteBudget.logAnswered(slowly);

@@ -11,6 +11,7 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -272,6 +273,16 @@ public final class Head {
 
     Marker marker() {
         return marker;
+    }
+
+    /** Takes the fence that this process has just written behind {@code end}. */
+    TableState passFence(TableState end) {
+        TableState fenced = Transitions.trusting(storage).apply(end, log.require(end.slot() + 1), Long.MAX_VALUE);
+        TableState known;
+        do {
+            known = peek();
+        } while (known.slot() < fenced.slot() && !offer(known, fenced));
+        return fenced;
     }
 
     Fences fences() {

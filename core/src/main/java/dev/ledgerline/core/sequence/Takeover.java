@@ -184,11 +184,8 @@ public final class Takeover {
                             () -> isHeld.set(log.holds(LogCheck.lastOf(end))));
             fence = isHeld.get() ? fence(end, term.get(), address, isCondemned.get()) : null;
         }
-        TableState fenced = fence == null ? null : head.look();
-        if (fence != null && fenced != null && fenced.isSequencedBy(fence.term())) {
-            if (head.peek().slot() < fenced.slot()) {
-                head.probe();
-            }
+        TableState fenced = fence == null ? null : head.passFence(Objects.requireNonNull(end));
+        if (fence != null && fenced != null) {
             head.check().recordMilestone(fenced);
             leadership.begin(new Sequencer(storage, log, head, leadership, fence, fenced, isCondemned.get()));
             announce();
