@@ -97,6 +97,10 @@ public final class Feed {
         RecentSlots recent = sequencer.recent();
         recent.keepAtMost(Math.min(MAX_RECENT_BYTES, spareBytes.getAsLong()));
         long last = head.lastSlot();
+        if (table.log().terms().newest() > sequencer.ordinal()) {
+            // That slot may be a later term's, and the follower would take one of this term for it.
+            return new byte[0];
+        }
         return new SlotBatch(last, recent.endingAt(last, question.after())).encode();
     }
 
@@ -200,7 +204,7 @@ public final class Feed {
 
     /**
      * What the batch lacks comes from the store. That needs no look at the floor: a slot of this term is the true one
-     * even in a gap that cleanup left, since its writer could only have lost it to a fence, which is never deleted.
+     * even in a gap that cleanup left, since nobody else writes its name.
      */
     private TableState replay(TableState known, SlotBatch batch) {
         Replay replay = new Replay(table.storage(), table.log(), Transitions.trusting(table.storage()), known);

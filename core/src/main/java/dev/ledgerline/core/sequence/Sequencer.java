@@ -127,6 +127,10 @@ public final class Sequencer {
         return check.isMarked();
     }
 
+    long ordinal() {
+        return fence.ordinal();
+    }
+
     RecentSlots recent() {
         return recent;
     }

@@ -119,6 +119,22 @@ class TakeoverRacesTest {
     }
 
     @Test
+    void aDeposedSequencerThatHasReadTheFenceDoesNotVouchForItsOwnSlotOfThatNumber() {
+        Sequencer term = sequencer.table().log().leadership().sequencer();
+        sequencer.pauseAt(Kind.CREATE.of("log/"), () -> {
+            TableFixture.takeOver(successor.table());
+            sequencer.assertCurrent();
+        });
+        sequencer.pauseAt(Kind.CREATED.of("log/"), () -> assertThat(
+                        follower.table().log().current().sequencerAddress())
+                .isEqualTo("successor"));
+
+        assertThatThrownBy(() -> submitUpkeep(term)).isInstanceOf(NotSequencerException.class);
+
+        follower.assertCurrent();
+    }
+
+    @Test
     void aSlotThatTheSuccessorHasReadIsAcknowledgedWithoutTheMarker() {
         sequencer.pauseAt(Kind.CREATED.of("log/"), () -> TableFixture.takeOver(successor.table()));
 
