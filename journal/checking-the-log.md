@@ -1,5 +1,7 @@
 # Is this still my log?
 
+The checks have since [moved and shrunk](writing-a-slot.md), and a lost end is [asked about](lost-tail.md).
+
 ## The problem
 
 Release 0.3 asked that in six ways: slot 0's term, the folder's inode, the date at which slot 0 arrived, the slot before, a listing of later slots and the marker. Each came from one bug,

@@ -1,6 +1,6 @@
 # How a slot should be written
 
-Chosen: slot names that belong to a term. Not built, and nothing here was measured anew. The times are those of [the bug](bugs/half-sent-slot-locks-minio.md).
+Chosen: slot names that belong to a term. The other ways were only reckoned, with the times of [the bug](bugs/half-sent-slot-locks-minio.md).
 
 ## The problem
 
@@ -13,7 +13,7 @@ Every slot is also followed by one round of checks, and [that round cannot move 
 
 | | Round trips, with the check | A cut amid a slot | Safety rests on | Price |
 | --- | --- | --- | --- | --- |
-| Today | 2, or 4 above 12 KiB | stops the table for 30 s, if the slot is small | create-if-absent | |
+| Before | 2, or 4 above 12 KiB | stops the table for 30 s, if the slot is small | create-if-absent | |
 | Slots cut at one write's size, more in flight | 2, or 3 for a commit that is larger itself and goes into an object of its own | the same, on more slots | create-if-absent | 500 commits a second of 6 KB are 250 slots a second, each with its checks. At 20 ms a round trip, ten are in flight on average, so the format's eight must grow, and every takeover fences as many |
 | Uploads opened ahead | 3: the part, the completion, the check | harmless, if the completion fits one packet | create-if-absent | No change of format, but every slot pays for a part, MinIO spent 16 ms of processor time on one where it had spent 7, and each takeover strands open uploads |
 | A body under a unique name, and a tiny conditional slot | 3 | harmless, likewise | create-if-absent | Two objects to write, read and clean up. Sending both at once would make it 2, but a slot could then land without its body, which a successor can neither wait for nor fence |
@@ -27,12 +27,55 @@ end mean nothing. A slot that was acknowledged had landed before its sequencer l
 That argument needs a read of the marker after each write, which would once have been this way's price. It is now paid anyway. What is left is the only way that stays at the floor for every size,
 and it also removes the eight blind fences, void slots and the limit on slots in flight.
 
-Before it is built:
+## What MinIO does
 
-- A sequencer that finds its marker gone can only wait for the next term's record, or write one itself. Today it can usually tell at once.
-- A reader that serves a slot which the sequencer has not confirmed must be sure that the next record includes it. Deleting the marker no longer ensures that, so it must end the term or not serve the slot.
-- It must be shown that MinIO lets a listing and a GET pass a half-sent PUT without a condition, and that the term's record leaves in one packet.
+Half of a PUT was sent to one node (the release of 20 January 2025), with bodies of 300 bytes, 20 KB and 2 MB.
 
-Uploads that are opened ahead need no change of format, and save one of four round trips, so they are the fallback.
+| Beside it, on an absent name | GET | PUT | listing |
+| --- | --- | --- | --- |
+| with `If-None-Match` | no answer in 2 s | no answer in 2 s | 2 to 3 ms |
+| without a condition | 2 to 3 ms | 4 to 13 ms | 2 ms |
 
-Seals do not depend on the choice. A seal is the last entry of a term that nobody follows, under either kind of name.
+Its `putObject` takes the lock before the body only if there is a condition. The term's record became its first slot, the fence: a small body in one write.
+That this is one packet was not shown, and with a session token it is not. A cut there, during a takeover, still costs 30 s. Roots and results keep their multipart uploads.
+
+## What it cost
+
+- A marker now decides commits, so deleting one ends its term. A reader that cannot reach the sequencer used to do that after 200 ms. It now accepts a milestone, and waits a second.
+- A successor that dies between the marker and its fence leaves the last slots in doubt. Whoever meets them writes a vacant term after a second. A coordinator that cannot write answers `busy` then.
+- Void slots are still read in formats 1 and 2. One slot of format 3 under their next name ends such a log.
+- A read's proof is the marker alone. A restore by hand can spare that, so reads get the acknowledged versions until the sequencer's next look at its last slot.
+
+## Why not one PUT's time
+
+[The argument](checking-the-log.md#why-a-commit-is-not-one-round-trip) against a check beside the write got stronger: a PUT without a condition cannot fail, so only a later read tells anything.
+The checks for damage did move beside it.
+
+## Reaching the median
+
+`bench job --files 1M --warm-up 20s --duration 30s`, without merges and large plans, with three coordinators and the load on seven shared cores of a busy machine. One run each, not alternated. Times in ms.
+
+| | commits p50 | p99 | small plans, worst p99 | PUTs for 1,512 commits |
+| --- | --- | --- | --- | --- |
+| distant, before ([60M files](cost-of-the-checks.md)) | 260 | 510 | 86 to 204 | |
+| distant, names by term | 107 | 173 | 69 | 1,889 |
+| …small slots sent twice at once, with a budget that never refilled, on an overloaded machine | 118 | 296 | 5,284 | 1,808 |
+| …with that mended | 88 | 153 | 71 | 3,135 |
+| narrow | 31 | 49 | 35 | 1,671 |
+| directory | 7.5 | 25 | 35 | |
+
+The first guess was that the four checks beside the write explained 107 against the 75 of a PUT and a GET. A model of the waits gave them 3 ms, and spacing slots closer nothing.
+The rest is the order: a commit waits for the slowest of the slots in flight. It gave 101 as built, 92 with a hedge after 30 ms, and 80 to 85 with two copies at once.
+Those cost two thirds more PUTs, so they are sent only where times vary widely, and at most 60 times a second.
+
+## What the simulation found
+
+All came from one new fact: two objects can have one slot's number.
+
+- A probe read on from an end that the next fence then left out, and took that for a loss.
+- A deposed sequencer that had read the fence named that slot as its last. A follower took the old term's slot of that number.
+
+## Failover
+
+With the successor cut off from a third coordinator at its fence, that one waited 2.9 to 3.5 s, against 2.5 in release 0.3. A trace showed three questions of 250 ms in turn to the same silent
+process, and 100 to 300 ms between a fence and its term's start. Amid a failover a question is no longer repeated, and the log is not read again after the fence.
