@@ -43,7 +43,12 @@ final class SearchRoom implements Matches.Room {
 
     @Override
     public synchronized boolean tryHold(int bytes) {
-        return holdsEntries && usedBytes + bytes <= Math.min(MOST_HELD_BYTES, mostBytes() / 2) && tryList(bytes);
+        long wantedBytes = usedBytes + bytes;
+        // Entries leave room for the list of leaves, without which each file would be read from its run.
+        return holdsEntries
+                && wantedBytes <= Math.min(MOST_HELD_BYTES, mostBytes() / 2)
+                && (wantedBytes <= STEP_BYTES / 2 + (memory == null ? 0 : memory.bytes()) || grow(wantedBytes))
+                && tryList(bytes);
     }
 
     private long mostBytes() {
