@@ -22,9 +22,12 @@ the create, a listing and the delete of the one before. Its name says all, so a 
 
 A record without a milestone is served. Demanding one would stop a table for the loss of an object that holds no data, and a bucket that is set back has none.
 
+At first the log had to hold the milestone's very slot. So the loss of that one slot stopped a table even behind a checkpoint, where other slots may be damaged. A later state with the same running digest now counts too.
+
 ## What it costs, and what is left
 
 An older copy that is put back in place is no longer served, even with every coordinator stopped: it cannot be told from an unfinished one. `recover` adopts it, above the milestone's version.
 
 Slots behind the milestone are covered only by the processes that have seen them. If all are killed within half a second of a commit, or a live store's catalog is copied before its log, a copy that stalls among
 those slots is a crashed table byte for byte. It is served. If the rest then overwrites a commit, the new term's milestone no longer fits, and the table stops.
+The outside script finds nothing wrong if two seconds pass before the kill. With a kill at once, two of its six cases end in this way.

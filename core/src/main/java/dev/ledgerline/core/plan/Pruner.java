@@ -36,6 +36,9 @@ final class Pruner implements AutoCloseable {
     private static final int CROWDED_UNINDEXED_ROWS = 1 << 15;
     private static final int UNINDEXED_ROWS_PER_TURN = 1 << 23;
 
+    /** Each value of a list is a search of its own. */
+    private static final int MOST_CHEAP_STEPS = 128;
+
     private record Task(int runNumber, Section section) {}
 
     private record Outcome(@Nullable Found found, boolean tooLarge) {}
@@ -88,6 +91,9 @@ final class Pruner implements AutoCloseable {
         } else {
             PlanTerm term = new PlanTerm((Rule.Term) node);
             terms.add(term);
+            if (term.filter.sieve().steps() > MOST_CHEAP_STEPS) {
+                markCostly();
+            }
             termsByRule.put(node, term);
         }
     }
@@ -119,6 +125,11 @@ final class Pruner implements AutoCloseable {
             return true;
         };
         var unused = patient ? cores.inTurn(effort, loop) : loop.get();
+    }
+
+    /** For a plan that is about to begin a step which is too long for cheap work. */
+    void markCostly() {
+        effort.markCostly();
     }
 
     private void giveWay() {

@@ -23,6 +23,8 @@ public final class Scan implements AutoCloseable {
     /** Each may take a read of its own, where an index hands its entries over together. */
     private static final int FEW_ROWS_FROM_RUNS = 256;
 
+    private static final int MOST_CHEAP_ROWS_WITH_STATISTICS = 1024;
+
     /** Whichever thread comes first encodes it. */
     private record Chunk(Encoder encoder, int files, FutureTask<ByteBuffer> bytes) {}
 
@@ -140,6 +142,9 @@ public final class Scan implements AutoCloseable {
 
     /** Encodes a few files and waits. Only those that are costly to read are spread over the cores. */
     private void encodeNow() {
+        if (policy.hasStatistics && backlog.rows() > MOST_CHEAP_ROWS_WITH_STATISTICS) {
+            pruner.markCostly();
+        }
         boolean costly = policy.hasStatistics || rowsFromRuns > FEW_ROWS_FROM_RUNS;
         int most = costly ? policy.chunks(backlog.rows(), pruner.isSmall()) : 1;
         List<Chunk> chunks = newChunks(most, policy.filesPerChunk(backlog.rows(), most));

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SearchRoom implements Matches.Room {
     /** Enough for most small plans, and within the slack of what a plan reserves for its reply. */
-    private static final int STEP_BYTES = 128 << 10;
+    private static final int STEP_BYTES = 192 << 10;
 
     /** Beyond this a plan is large, and reading its leaves again costs little beside sending them. */
     private static final int MOST_HELD_BYTES = 1 << 20;
@@ -47,7 +47,7 @@ final class SearchRoom implements Matches.Room {
         // Entries leave room for the list of leaves, without which each file would be read from its run.
         return holdsEntries
                 && wantedBytes <= Math.min(MOST_HELD_BYTES, mostBytes() / 2)
-                && (wantedBytes <= STEP_BYTES / 2 + (memory == null ? 0 : memory.bytes()) || grow(wantedBytes))
+                && (wantedBytes <= STEP_BYTES / 4 + (memory == null ? 0 : memory.bytes()) || grow(wantedBytes))
                 && tryList(bytes);
     }
 
