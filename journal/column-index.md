@@ -1,5 +1,7 @@
 # Conditions that block bounds cannot prune
 
+This is the first index, which held row numbers. [One that holds the entries](entries-in-the-index.md) has replaced it, and keeps its order.
+
 All figures are from the synthetic table of 60M live files (81M rows with the dead ones, 19,783 blocks), on four cores
 of a shared machine whose load average was between 25 and 90. The same loop varied by 1.7 times within a minute, so
 compare figures within a table only.
