@@ -34,6 +34,7 @@ import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,8 +69,10 @@ final class RowsComparison implements Callable<Integer> {
             description = "One with deltalake and pyarrow (default: ${DEFAULT-VALUE}).")
     private String python = "python3";
 
-    @Option(names = "--alone", description = "Leave the peers out.")
-    private boolean isAlone;
+    @Option(
+            names = "--clustered",
+            description = "Time the peers only once clustered, and cluster a local copy of the rows. That saves hours.")
+    private boolean isOnlyClustered;
 
     @Option(names = "--requests", description = "Also print the store's requests after each step.")
     private boolean showsRequests;
@@ -126,9 +129,8 @@ final class RowsComparison implements Callable<Integer> {
                 measure.accept("Ledgerline", engineOf(new Rows(client)));
                 worker.destroy();
             }
-            if (!isAlone) {
-                measurePeers(workspace, measure);
-            }
+            measurePeers(
+                    workspace, isOnlyClustered ? Shipments.save(model, "FROM shipments", "parquet") : null, measure);
         }
         Lines.print(out, "Every answer that has a time was right.");
         return 0;
@@ -141,14 +143,19 @@ final class RowsComparison implements Callable<Integer> {
         table.commit(Actions.none());
     }
 
-    private void measurePeers(Workspace workspace, BiConsumer<String, RowsEngine> measure) throws IOException {
+    private void measurePeers(Workspace workspace, @Nullable Path localCopy, BiConsumer<String, RowsEngine> measure)
+            throws IOException {
         try (RowsEngine.Remote spark =
                 start(workspace, StepProcess.java(SparkRows.class, 12 << 10, workspace, location(workspace)))) {
             // The first makes a checkpoint.
             spark.query("ALTER TABLE shipments SET TBLPROPERTIES (delta.checkpointInterval = 1)");
             spark.query("ALTER TABLE shipments UNSET TBLPROPERTIES (delta.checkpointInterval)");
-            measure.accept("Delta on Spark", spark);
-            measureDeltaRs(workspace, engine -> measure.accept("delta-rs", engine));
+            if (localCopy == null) {
+                measure.accept("Delta on Spark", spark);
+                measureDeltaRs(workspace, engine -> measure.accept("delta-rs", engine));
+            } else {
+                spark.query("INSERT OVERWRITE shipments SELECT * FROM parquet.`" + localCopy + "`");
+            }
             Lines.print(out, "Spark clustered each day by shipment_id in %.1f s.", seconds(() -> spark.query(CLUSTER)));
             measure.accept("Delta on Spark, clustered", spark);
             // A merge leaves the rows that it rewrites in any order.
