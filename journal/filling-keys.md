@@ -43,3 +43,29 @@ the coordinator for each value.
 
 The sequencer remembers them in memory, as bitmaps by run. Storing that would spare one try after each takeover or compaction, but a file
 that is put back must be tried again anyway.
+
+## What keys cost a writer
+
+Five million rows of six columns, each with a key of its own, on seven cores with the coordinator. Three runs each, alternately, in seconds.
+
+| writer | no key column | numbers | strings |
+| --- | --- | --- | --- |
+| Spark | 3.2 to 3.4 | 3.0 to 3.8 | |
+| `append` | 2.1 to 2.4 | 3.6 to 4.2 | 4.2 to 4.3 |
+| Python, at first | 1.4 to 2.9 | 4.9 to 6.3 | 4.5 to 5.3 |
+| Python, now | 1.7 to 2.9 | 3.2 to 3.8 | 3.9 to 4.6 |
+
+Python's append of 100 rows took 12 ms either way. Its hashing was not the cost, at 0.04 s. One `unique` over the column took 2.9 s, and
+0.3 s in slices of 65,536. Repeats are allowed, so it makes a second pass only if the slices had many. The gap of `append` has not been profiled.
+
+One worker fills in 100,000 small files on the distant store in 67 to 86 s, with one GET each. Its 64 threads would allow about 55 s.
+
+## Reading one shipment
+
+Commands asked S3 for each file's size before fetching it, 32 files at once. They now take the size from the entry, and fetch 64. That
+halves the requests; its gain in time was not measured alone. A hedged ranged read was tried first, and took 0.50 to 0.54 s for a query where
+this takes 0.54 to 0.68 on a busier machine. It was dropped because it lacked the longer deadlines that many files need on a slow link.
+
+delta-rs's `QueryBuilder` read one file at a time. With `repartition_file_min_size = 0` and 64 partitions it found 9 of a shipment's 30 rows,
+for a reason that was not traced. So the comparison queries it through pyarrow, which is parallel and was right. Spark had not clustered the
+100,000 files after ten minutes, so `--clustered` packs a local copy of the same rows first.
