@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Pieces {
     private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
+    /** A search needs a few kilobytes at each place, and dozens of places a plan. */
+    private static final int BLOCK_BYTES = 32 << 10;
+
     private final Store store;
     private final String headName;
     final long nonce;
@@ -124,7 +127,7 @@ final class Pieces {
     private @Nullable CachedObject cached(int piece) {
         CachedObject known = cached[piece];
         if (store instanceof BlockCache blocks && (known == null || known.isRetired())) {
-            known = blocks.object(names.get(piece));
+            known = blocks.object(names.get(piece), BLOCK_BYTES);
             cached[piece] = known;
         }
         return known;
