@@ -72,19 +72,14 @@ final class IndexUse {
         if (!unknown.isEmpty()) {
             List<Key> keys = List.copyOf(unknown);
             IntConsumer open = i -> {
-                Key key = keys.get(i % keys.size());
-                if (i >= keys.size()) {
-                    // Its manifest is as cold as its index, and pruning would fetch those one after another.
-                    var unused = key.run.streams();
-                    return;
-                }
+                Key key = keys.get(i);
                 ColumnIndex index = context.indexes.open(key.run, key.column);
                 if (index != null) {
                     opened.put(key, index);
                 }
             };
             if (runs.get(0).store() instanceof BlockCache remote) {
-                remote.fetchSideBySide(2 * keys.size(), open);
+                remote.fetchSideBySide(keys.size(), open);
             } else {
                 IntStream.range(0, keys.size()).forEach(open);
             }

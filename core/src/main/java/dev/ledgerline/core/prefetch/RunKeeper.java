@@ -270,10 +270,7 @@ public final class RunKeeper {
                     .filter(column -> indexes.isSuspect(run, column))
                     .forEach(column -> indexes.check(run, column));
             return switch (wanted.need()) {
-                case HEAD -> {
-                    var unused = run.streams();
-                    yield indexes.open(run, wanted.column()) != null;
-                }
+                case HEAD -> indexes.open(run, wanted.column()) != null;
                 case ENTRIES -> fetchEntries(run, wanted.columns(), holdings, oneCore);
                 case KEYS -> throw new IllegalArgumentException("Keys are fetched by object.");
                 case FILTERS -> storage.runs().fetchFilters(run.ref());

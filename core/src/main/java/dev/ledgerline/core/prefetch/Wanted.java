@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 record Wanted(RunRef run, Need need, List<FacetStreams> columns) {
     /** In the order in which they are fetched, which is that of their use for each byte. */
     enum Need {
-        /** The run's manifest, and the head of one column's stored index. */
+        /** The head of one column's stored index. */
         HEAD,
         /** Paths, sizes and filters. If its indexes are not stored, also those of the columns. */
         ENTRIES,
