@@ -177,7 +177,7 @@ final class RowsComparison implements Callable<Integer> {
                                 "" + PEER_THREADS))) {
             measure.accept(engine);
         } catch (IllegalStateException failure) {
-            Lines.print(out, " delta-rs failed: %s", failure.getMessage());
+            Lines.print(out, " delta-rs failed: %s", String.valueOf(failure.getMessage()));
         }
     }
 
