@@ -26,6 +26,7 @@ Only the last was built.
 - So only an open merge shows that a missing set is lost, and not expired or made up. Its tasks, its commit and `verify` report `corrupt`. At first they blamed the request or saw nothing, and the failure kept later merges from expiring.
 - A read is bound to the key columns of its own version. With the newest, an alter would have changed an open merge's tasks.
 - Spark evaluates the source once before it sends the keys, also for a `MERGE` that only inserts. Otherwise a source that varies could insert a key whose file was not planned.
+- Keys narrow its conflicts only if nothing else in the statement reads the target. Looking at the source alone was wrong: two merges that each inserted `(SELECT max(n) + 1 FROM target)` both committed one number. So did one whose program had collected that number, if the other landed while it ran.
 
 ## Figures
 

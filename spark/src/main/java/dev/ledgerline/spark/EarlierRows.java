@@ -63,6 +63,11 @@ final class EarlierRows {
         return new EarlierRows(table, looks, List.of());
     }
 
+    /** These checks end at the statement's version. Its own read covers later commits, so keys must not narrow that. */
+    boolean mayExist() {
+        return !looks.isEmpty();
+    }
+
     /** For a statement that has read the files that it replaces. A program cannot know when an RDD has read its rows. */
     EarlierRows requireUnchanged() {
         for (TableMemory.Held held : oldestOfEachKind()) {

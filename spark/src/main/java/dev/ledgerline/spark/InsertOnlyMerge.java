@@ -30,18 +30,24 @@ final class InsertOnlyMerge {
                     ComputeCurrentTime.apply(statement.withCachedData().clone());
             Trees.nodes(plan, Join.class).stream()
                     .findFirst()
-                    .filter(join -> join.joinType() instanceof LeftAnti$
-                            && join.condition().isDefined())
-                    .filter(join -> join.right() instanceof DataSourceV2Relation scan && target.isItself(scan.table()))
+                    .filter(join -> isWith(target, join))
                     .ifPresent(join -> fix(statement, plan, join, target));
         }
     }
 
+    private static boolean isWith(LedgerlineTable target, Join join) {
+        return join.joinType() instanceof LeftAnti$
+                && join.condition().isDefined()
+                && join.right() instanceof DataSourceV2Relation scan
+                && target.isItself(scan.table());
+    }
+
     private void fix(QueryExecution statement, LogicalPlan plan, Join join, LedgerlineTable target) {
-        LogicalPlan asWritten =
-                Trees.nodes(statement.normalized(), Join.class).get(0).left();
-        // A source that reads the target depends on more of it than the keys, and may be at another version.
-        if (RunningStatement.isReadBy(FixedSources.query(statement.sparkSession(), asWritten), target.ref())) {
+        LogicalPlan rest = ((AppendData) statement.normalized())
+                .query()
+                .transformUp(Trees.each(Join.class, each -> isWith(target, each) ? each.left() : each));
+        // Any other read of the target depends on more of it than the keys, and may be at another version.
+        if (RunningStatement.isReadBy(FixedSources.query(statement.sparkSession(), rest), target.ref())) {
             return;
         }
         LogicalPlan source = sources.fixWhole(join.left());

@@ -24,8 +24,9 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         TableRef target = table.ref();
         Read scan = RunningStatement.scanned(target).orElse(null);
         String keys = table.insertOnlyMerge().map(InsertOnlyMerge::finish).orElse(null);
-        Read read = read().map(all -> all.byKeys(keys)).orElse(null);
         EarlierRows earlier = earlierRows(target);
+        Read read =
+                read().map(all -> earlier.mayExist() ? all : all.byKeys(keys)).orElse(null);
         if (scan != null) {
             earlier.requireUnchangedByOthers().requireUnrevised(FileGroups.ALL).letThrough();
         } else if (isolation.isSerializable()) {
@@ -107,6 +108,9 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
             EarlierRows.behindListOfValuesToKeep(target).requireUnreached(files, null, false);
         }
         earlier.letThrough();
+        if (read == null && files != null && earlier.mayExist()) {
+            read = Read.of(files).byKeys(null);
+        }
         return checked(
                 files == null
                         ? Effect.append().alsoReading(new Read(target.version(), target.version(), null))

@@ -44,14 +44,15 @@ class MergeKeysTest extends OnSpark {
             quoteCharacter = '"',
             value = {
                 "2 id | t.id = s.id" + UPDATE + INSERT,
-                "id FROM range(2, 9) LIMIT 1 | s.id = t.id" + UPDATE,
+                "id FROM range(2, 9, 1, 1) LIMIT 1 | s.id = t.id" + UPDATE,
+                "2 + 97 * (id % 2) id FROM range(0, 8, 1, 8) LIMIT 1 | s.id = t.id" + UPDATE,
                 "2Y id | t.id = s.id AND t.v < 5" + UPDATE,
                 "'2' id | t.id = s.id" + UPDATE,
                 "explode(array(2.0, 1.5, NULL)) id | t.id = s.id" + UPDATE,
                 "'M' code | t.code = lower(s.code)" + UPDATE,
                 "explode(array(1, 2)) id, 'm' code | t.id = s.id AND t.code = s.code" + UPDATE,
                 "explode(array(2, 50)) id | t.id = s.id" + INSERT,
-                "CAST(id AS INT) id FROM range(2, 9) LIMIT 2 | t.id = s.id" + INSERT
+                "CAST(id AS INT) id FROM range(2, 9, 1, 1) LIMIT 2 | t.id = s.id" + INSERT
             })
     void itOpensNoFileThatLacksItsKeys(String source, String rest) throws Exception {
         String table = newTable();
@@ -108,6 +109,35 @@ class MergeKeysTest extends OnSpark {
         QueryExecution waiting = analyzed(merge(table, "explode(array(50, NULL)) id", rest));
 
         sql(merge(table, "CAST(NULL AS INT) id", "t.id = s.id" + INSERT));
+
+        assertConflict(waiting::assertCommandExecuted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", UPDATE, " WHEN NOT MATCHED AND s.id < 0 THEN INSERT (id) VALUES (0)"})
+    void oneWhoseValuesReadTheTargetIsNotJudgedByKeys(String earlierClause) throws Exception {
+        String table = newTable();
+        String rest = "t.id = s.id" + earlierClause
+                + " WHEN NOT MATCHED THEN INSERT (id, v) VALUES (s.id, (SELECT max(v) + 1 FROM " + table + "))";
+        QueryExecution waiting = analyzed(merge(table, "50 id", rest));
+
+        sql(merge(table, "60 id", rest));
+
+        assertConflict(waiting::assertCommandExecuted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", UPDATE})
+    void oneOfCollectedRowsIsNotJudgedByKeys(String earlierClause) throws Exception {
+        String table = newTable();
+        var next = spark.sql("SELECT 50 id, max(v) + 1 v FROM " + table);
+        spark.createDataFrame(next.collectAsList(), next.schema()).createOrReplaceTempView("next_number");
+        QueryExecution waiting = analyzed(merge(
+                table,
+                "* FROM next_number",
+                "t.id = s.id" + earlierClause + " WHEN NOT MATCHED THEN INSERT (id, v) VALUES (s.id, s.v)"));
+
+        sql(merge(table, "60 id", "t.id = s.id" + INSERT));
 
         assertConflict(waiting::assertCommandExecuted);
     }
