@@ -75,6 +75,8 @@ All came from one new fact: two objects can have one slot's number.
 - A probe read on from an end that the next fence then left out, and took that for a loss.
 - A deposed sequencer that had read the fence named that slot as its last. A follower took the old term's slot of that number.
 
+A trace also showed a load reading every fence in turn, to find its milestone before the root had told the terms. Notices are now heeded after the load.
+
 ## Failover
 
 With the successor cut off from a third coordinator at its fence, that one waited 2.9 to 3.5 s, against 2.5 in release 0.3. A trace showed three questions of 250 ms in turn to the same silent

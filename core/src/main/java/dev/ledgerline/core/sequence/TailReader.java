@@ -113,7 +113,7 @@ final class TailReader {
 
     private TableState load(TableState blank) {
         AtomicReference<TableState> end = new AtomicReference<>(blank);
-        readInForce(() -> end.set(newest(blank)), () -> check.together(check::heedNotices, setBack.witnesses()::read));
+        readInForce(() -> end.set(newest(blank)), setBack.witnesses()::read);
         TableState loaded = Objects.requireNonNull(end.get());
         // A copy that no record names is read for a recovery, which looks for the files itself.
         if (log.binding().record() != null) {

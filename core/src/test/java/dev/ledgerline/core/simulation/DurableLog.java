@@ -6,11 +6,14 @@ import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.table.TableFixture;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
 
 /** The entries of the logs that one name stands for in turn, as their slots and records become durable. */
 final class DurableLog {
@@ -139,6 +142,15 @@ final class DurableLog {
             world.truth.count("vacant term");
         }
         return fence;
+    }
+
+    /** The slots that may have been stored, and that a fence may yet leave out. */
+    List<String> unsettled() {
+        return nextSlotName == null
+                ? List.of()
+                : LongStream.range(nextSlot, nextSlot + Log.MAX_IN_FLIGHT)
+                        .mapToObj(slot -> folder + new SlotName(ordinal, slot).objectName())
+                        .toList();
     }
 
     private Slot durable(String slot) {

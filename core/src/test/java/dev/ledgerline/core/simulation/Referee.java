@@ -80,6 +80,7 @@ final class Referee {
         return step.kind() == Kind.DELETE
                         && step.name().startsWith(TableFixture.NAME + "/")
                         && !step.name().startsWith(TableFixture.NAME + "/" + Placement.METADATA + "/")
+                        && !step.name().startsWith(TableFixture.NAME + "/_staging/write-")
                 ? step.name().substring(TableFixture.NAME.length() + 1)
                 : null;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.ManualClock;
 import dev.ledgerline.core.table.Model.Edit;
@@ -135,7 +136,10 @@ final class Simulation {
         world.referee.follow();
         ManualClock clock = new ManualClock(0);
         clock.advance(Duration.ofNanos(world.elapsedNanos()));
-        Ledger ledger = Ledger.embedded(world.store.durableObjects(), world.resources(clock));
+        MemoryStore copy = world.store.durableObjects();
+        // The copy would settle them by a fence of its own, and so have versions that the model lacks.
+        copy.delete(world.truth.unsettledSlots());
+        Ledger ledger = Ledger.embedded(copy, world.resources(clock));
         if (oldTables != null) {
             oldTables.audit(ledger);
         }

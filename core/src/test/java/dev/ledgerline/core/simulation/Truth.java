@@ -88,6 +88,10 @@ final class Truth {
         } while (log.advance((entry, slot) -> take(entry, slot, judge)));
     }
 
+    List<String> unsettledSlots() {
+        return log.unsettled();
+    }
+
     private void take(Entry entry, long slot, Consumer<Version> judge) {
         world.scheduler.note("slot " + slot + " holds " + describe(entry));
         count(entry.getClass().getSimpleName());

@@ -16,6 +16,7 @@ import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Pause;
 import dev.ledgerline.core.store.SimulatedCrash;
+import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
@@ -183,7 +184,11 @@ class TakeoverRacesTest {
             next.append(1);
         }
 
-        Table table = cluster.start().table();
+        Cluster.Node fresh = cluster.startRemote("fresh");
+        List<StoreStep> steps = fresh.store.recordSteps();
+        fresh.assertCurrent();
+        assertThat(steps).filteredOn(Kind.READ.of("/fence")).hasSizeLessThan(10);
+        Table table = fresh.table();
         for (long version = 1; version <= cluster.model.version(); version += 7) {
             assertThat(table.commitAt(version).info().version()).isEqualTo(version);
         }
