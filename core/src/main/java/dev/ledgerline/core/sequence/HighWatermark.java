@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
@@ -9,7 +10,6 @@ import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -81,7 +81,7 @@ final class HighWatermark {
         // In formats 1 and 2, a slot that exists is in the log.
         Slot.Stamp stamp = found.stamp();
         if (stamp != null && (!log.markers().exists(stamp.term()) || log.terms().newest() > found.termOrdinal())) {
-            return unlessDenied(() -> fences.awaitVerdict(found));
+            return awaitVerdict(found);
         } else if (stamp != null && found.successor() != null) {
             return revoke(() -> log.markers().delete(stamp.term()));
         }
@@ -131,23 +131,39 @@ final class HighWatermark {
                 .isPresent();
     }
 
-    private boolean revoke(Runnable deletion) {
-        return unlessDenied(() -> {
-            deletion.run();
+    /** A command that may not end the term cannot wait that out: a successor's fence may come at any time. */
+    private boolean awaitVerdict(TableState found) {
+        try {
+            return fences.awaitVerdict(found);
+        } catch (StoreException e) {
+            requireDeniedToCommand(e);
+            // Nobody takes over a log that no record names. A later term's milestone comes after its fence.
+            boolean isKept = log.binding().record() == null || hasMilestone(found);
+            if (log.terms().readFence(found.termOrdinal() + 1) != null) {
+                return fences.awaitVerdict(found);
+            } else if (!isKept) {
+                throw LedgerlineException.busy(
+                        "A takeover of the table is unfinished, and this command may not write to"
+                                + " the store. Try again, or first read the table once with the right to write.");
+            }
             return true;
-        });
+        }
     }
 
-    private boolean unlessDenied(BooleanSupplier change) {
+    private boolean revoke(Runnable deletion) {
         try {
-            return change.getAsBoolean();
+            deletion.run();
         } catch (StoreException e) {
-            if (isCoordinator || !e.isDenied()) {
-                throw e;
-            }
+            requireDeniedToCommand(e);
             // By then the sequencer has confirmed the slot, or gives no word.
             platform.sleep(Sequencer.WORD_LASTS.plus(MARGIN));
-            return true;
+        }
+        return true;
+    }
+
+    private void requireDeniedToCommand(StoreException e) {
+        if (isCoordinator || !e.isDenied()) {
+            throw e;
         }
     }
 
