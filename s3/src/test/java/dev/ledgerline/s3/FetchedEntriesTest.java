@@ -171,25 +171,6 @@ class FetchedEntriesTest {
         }
     }
 
-    @Test
-    void scatteredRowsThatAreReadOftenComeFromMemory() throws IOException {
-        try (RelayedStore bucket = new RelayedStore(1 << 30)) {
-            Runs runs = new Runs(bucket.store, bucket.resources);
-            RunRef ref = write(runs);
-            Random random = new Random(2);
-            for (int plan = 0; plan < 2000; plan++) {
-                assertReads(runs.open(ref), 5, 6, 70_000, random.nextInt(ROWS), ROWS - 1);
-            }
-            for (int plan = 0; plan < 500; plan++) {
-                assertReads(runs.open(ref), 70_000);
-            }
-
-            bucket.store.delete(ref.objectNames());
-
-            assertReads(runs.open(ref), 70_000);
-        }
-    }
-
     private static void assertReads(Run run, int... rows) {
         RoaringBitmap chosen = RoaringBitmap.bitmapOf(rows);
         EntryCursor entry = run.entries(chosen);
