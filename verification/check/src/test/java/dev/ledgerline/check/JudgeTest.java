@@ -186,6 +186,43 @@ class JudgeTest {
         assertThat(broken()).isEmpty();
     }
 
+    @Test
+    void aVersionThatExpiredUnseenFailsTheRunAndBlamesNoPromiseOfTheTable() {
+        leaveOutSecondVersion();
+        time += RETENTION;
+        call(Question.of(Kind.PAST_CHANGES).at(1), 410, "version_expired", Question.NONE);
+
+        assertThat(broken()).containsExactly(Promise.ALL_SEEN);
+    }
+
+    @Test
+    void anUnseenVersionThatExpiredEarlyIsCaught() {
+        leaveOutSecondVersion();
+        call(Question.of(Kind.PAST_CHANGES).at(1), 410, "version_expired", Question.NONE);
+
+        assertThat(broken()).containsExactlyInAnyOrder(Promise.ALL_SEEN, Promise.RETENTION);
+    }
+
+    @Test
+    void aVersionThatWasNeitherServedNorExpiredIsCaught() {
+        leaveOutSecondVersion();
+
+        assertThat(broken()).containsExactlyInAnyOrder(Promise.ALL_SEEN, Promise.ONE_LOG);
+    }
+
+    @Test
+    void aCommitThatWasLostBehindAnUnseenVersionIsCaught() {
+        leaveOutSecondVersion();
+        events.add(new Logged("follower", 3, adding(file(4))));
+
+        assertThat(broken()).contains(Promise.DURABLE);
+    }
+
+    private void leaveOutSecondVersion() {
+        commit(1, adding(FIRST));
+        commit(3, adding(file(3)));
+    }
+
     private void expireAndVacuumFirst() {
         call(Question.of(Kind.PLAN).at(1), 410, "version_expired", Question.NONE);
         events.add(new Vacuumed(time, time, List.of(FIRST.path())));

@@ -13,11 +13,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class PromisesOnS3Test {
     @Test
-    void everyPromiseIsKeptOnS3WhileCoordinatorsAreCutOff(@TempDir Path directory) throws Exception {
+    void everyPromiseIsKeptOnS3WhileCoordinatorsAreCutOff(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws Exception {
         assumeTrue(
                 run(directory, "unshare", "--net", "sh", "-c", "command -v minio && nft list tables && ip link") == 0,
                 "This needs root, MinIO, nftables and iproute2.");

@@ -6,12 +6,14 @@ import dev.ledgerline.check.judge.Promise;
 import dev.ledgerline.check.judge.Verdict;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 class PromisesTest {
     @Test
-    void everyPromiseIsKeptWhileCoordinatorsAreKilledPausedAndWiped(@TempDir Path directory) throws Exception {
+    void everyPromiseIsKeptWhileCoordinatorsAreKilledPausedAndWiped(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         Verdict verdict = CommandLine.populateCommand(
                         new LocalCommand(),
                         "--launcher=../../ledgerline",
@@ -27,7 +29,8 @@ class PromisesTest {
     }
 
     @Test
-    void noPromiseIsBrokenWhileThisReleaseIsUpgradedToItself(@TempDir Path directory) throws Exception {
+    void noPromiseIsBrokenWhileThisReleaseIsUpgradedToItself(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws Exception {
         Verdict verdict = CommandLine.populateCommand(
                         new LocalCommand(),
                         "--launcher=../../ledgerline",

@@ -31,6 +31,8 @@ public final class Judge {
             new ReadRules(run).check();
             MergeRules.checkAll(run);
             new VacuumRules(run).check();
+        } else {
+            new GapRules(run).check();
         }
         new RowRules(history, verdict).check();
         new ReusedNameRules(history, verdict).check();

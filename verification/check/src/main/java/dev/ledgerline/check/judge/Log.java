@@ -11,7 +11,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * The table's versions, and the proposals that they came from. It is what the followers saw, with the acknowledged
@@ -24,14 +27,15 @@ final class Log {
     private final Map<Long, Proposal> proposalsBySize = new HashMap<>();
     private final Map<String, List<Long>> landings = new HashMap<>();
 
-    private final boolean complete;
+    private final NavigableMap<Long, Actions> known;
+    private final long stated;
 
     Log(History history, Verdict verdict) {
         for (Proposal proposal : history.all(Proposal.class)) {
             proposals.put(proposal.id(), proposal);
             proposal.actions().adds().forEach(file -> proposalsBySize.put(file.size(), proposal));
         }
-        Map<Long, Actions> known = knownVersions(history, verdict);
+        known = knownVersions(history, verdict);
         Actions next = Actions.NONE;
         while (next != null) {
             versions.add(next);
@@ -41,17 +45,15 @@ final class Log {
                     .add(version));
             next = known.get(version + 1);
         }
-        long stated = history.all(Call.class).stream()
+        stated = history.all(Call.class).stream()
                 .mapToLong(call -> call.answer().version())
                 .max()
                 .orElse(0);
-        complete = stated <= newest() && newest() > 0;
-        verdict.expect(
-                Promise.ONE_LOG, complete, "replies go up to version", stated, "but nobody saw version", newest() + 1);
+        verdict.expect(Promise.ALL_SEEN, !known.isEmpty(), "nobody saw any version");
     }
 
-    private Map<Long, Actions> knownVersions(History history, Verdict verdict) {
-        Map<Long, Actions> known = new HashMap<>();
+    private NavigableMap<Long, Actions> knownVersions(History history, Verdict verdict) {
+        NavigableMap<Long, Actions> known = new TreeMap<>();
         for (Logged logged : history.all(Logged.class)) {
             Actions other = known.computeIfAbsent(logged.version(), version -> logged.actions());
             verdict.expect(
@@ -66,7 +68,30 @@ final class Log {
     }
 
     boolean isComplete() {
-        return complete;
+        return stated <= newest() && newest() > 0;
+    }
+
+    /** The versions that replies imply, and that neither a follower nor an acknowledgement accounts for. */
+    long[] unseen() {
+        return LongStream.rangeClosed(1, Math.max(1, stated))
+                .filter(version -> !known.containsKey(version))
+                .toArray();
+    }
+
+    /** Whether an acknowledged commit is its version, which may lie behind a gap. */
+    boolean holds(Call commit) {
+        return proposalOf(commit)
+                .actions()
+                .matches(known.getOrDefault(commit.answer().version(), Actions.NONE));
+    }
+
+    /** Like {@link #notBefore}, for a version that may lie in a gap or behind one. */
+    long lastSentUpTo(long version) {
+        return known.headMap(version, true).values().stream()
+                .flatMap(actions -> trace(actions).stream())
+                .mapToLong(Proposal::time)
+                .max()
+                .orElse(0);
     }
 
     long newest() {

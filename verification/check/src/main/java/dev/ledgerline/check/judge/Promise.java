@@ -2,6 +2,8 @@ package dev.ledgerline.check.judge;
 
 /** The promises that are checked. */
 public enum Promise {
+    /** This one is the check's own. Without it, most of the first table's promises cannot be judged. */
+    ALL_SEEN("The check's clients saw every version before it expired"),
     ONE_LOG("Versions have no gaps, and everyone sees the same actions in each"),
     DURABLE("A commit acknowledged as version N is version N"),
     EXACTLY_ONCE("A commit appears once, however often it is repeated; its key fits no other actions"),

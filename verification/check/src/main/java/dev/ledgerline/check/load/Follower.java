@@ -10,7 +10,6 @@ import dev.ledgerline.check.history.Question.Kind;
 /** Copies the log from the change feed while it is still retained. Used by one thread. */
 final class Follower {
     private static final int VERSIONS_PER_REQUEST = 50;
-    private static final int WAIT_FOR_ACKNOWLEDGEMENTS_MILLIS = 1_000;
 
     private final Table table;
     private final int coordinator;
@@ -34,13 +33,12 @@ final class Follower {
 
     /**
      * Reads only the versions that no acknowledgement explains: merges, and commits whose reply was lost. The log is
-     * then complete even if the feed is too slow to follow.
+     * then complete even if the feed is too slow to follow. Each of the fillers takes its share of the versions, so
+     * that a slow read holds up only that share.
      */
-    void fillGaps() throws InterruptedException {
-        long newest = table.client().newestVersion();
-        Thread.sleep(WAIT_FOR_ACKNOWLEDGEMENTS_MILLIS);
+    void fillGaps(long newest, int fillers) throws InterruptedException {
         for (; version < newest; version++) {
-            if (!table.client().isAcknowledged(version + 1)) {
+            if (version % fillers == coordinator % fillers && !table.client().isAcknowledged(version + 1)) {
                 read(version, version + 1);
             }
         }

@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 /** The whole load: fills a new table, works it from many clients, and reads it back from every coordinator. */
 public final class Load {
     private static final int ANALYSTS = 20;
+    private static final int GAP_FILLERS = 12;
+    private static final int WAIT_FOR_ACKNOWLEDGEMENTS_MILLIS = 1_000;
     private static final int LEAST_BULK_FILES = 5_000;
 
     /** A table of up to this many files is sent and read in one piece, and a larger one day by day. */
@@ -29,7 +31,7 @@ public final class Load {
     private final Random random;
     private final Operator operator;
     private final List<Follower> followers;
-    private final Follower gapFiller;
+    private final List<Follower> gapFillers;
     private final ReusedName reused;
 
     /** What goes wrong while the clients work. All of it is mended when this returns. */
@@ -45,7 +47,9 @@ public final class Load {
         random = new Random(options.seed);
         operator = new Operator(table, random, Math.max(LEAST_BULK_FILES, options.files / 20));
         reused = new ReusedName(target, recorder, new Random(options.seed));
-        gapFiller = new Follower(table, coordinators);
+        gapFillers = IntStream.range(0, GAP_FILLERS)
+                .mapToObj(number -> new Follower(table, coordinators + number))
+                .toList();
         followers = IntStream.range(0, coordinators)
                 .mapToObj(number -> new Follower(table, number))
                 .toList();
@@ -59,7 +63,11 @@ public final class Load {
         try {
             fill();
             followers.forEach(follower -> following.add(100, follower::step));
-            following.add(0, gapFiller::fillGaps);
+            gapFillers.forEach(filler -> following.add(0, () -> {
+                long newest = table.client().newestVersion();
+                Thread.sleep(WAIT_FOR_ACKNOWLEDGEMENTS_MILLIS);
+                filler.fillGaps(newest, GAP_FILLERS);
+            }));
             work(trouble);
             // This can outlast the retention, so the followers go on beside it.
             readBack();
@@ -153,7 +161,9 @@ public final class Load {
         for (Follower follower : followers) {
             follower.step();
         }
-        gapFiller.fillGaps();
+        for (Follower filler : gapFillers) {
+            filler.fillGaps(table.client().newestVersion(), GAP_FILLERS);
+        }
         reused.finish();
         table.client().finish();
         table.files().missing().ifPresent(missing -> table.recorder()
