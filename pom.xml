@@ -146,6 +146,14 @@
           <version>3.5.4</version>
           <configuration>
             <trimStackTrace>false</trimStackTrace>
+            <!-- A test that hangs prints every thread and is interrupted. If it ignores that, its process is ended. -->
+            <properties>
+              <configurationParameters>
+                junit.jupiter.execution.timeout.default = 15m
+                junit.jupiter.execution.timeout.threaddump.enabled = true
+              </configurationParameters>
+            </properties>
+            <forkedProcessTimeoutInSeconds>2400</forkedProcessTimeoutInSeconds>
             <environmentVariables>
               <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
             </environmentVariables>

@@ -125,7 +125,9 @@ final class PooledCores implements Cores {
             }
             threadsWanted = 1 + turns.freeForCheapWork();
         }
-        for (int helper = 1; helper < Math.min(loop.untaken(), threadsWanted); helper++) {
+        // Counted once, since the first helpers take indexes while the others are being added.
+        int helpers = Math.min(loop.untaken(), threadsWanted) - 1;
+        for (int helper = 0; helper < helpers; helper++) {
             addHelper(priority, effort, loop);
         }
         loop.complete(Platform.system());

@@ -36,6 +36,18 @@ class CoresTest {
     }
 
     @Test
+    void aLoopGetsEveryCoreHoweverSoonItsFirstHelpersBegin() {
+        Phaser together = new Phaser(8);
+        try (Cores cores = Cores.pool(8)) {
+            for (int round = 0; round < 200; round++) {
+                cores.forEach(BULK, 8, index -> together.arriveAndAwaitAdvance());
+            }
+        }
+
+        assertThat(together.getPhase()).isEqualTo(200);
+    }
+
+    @Test
     void aFailureIsRethrownAsItIsOnceNoJobIsRunning() {
         RuntimeException failure = new IllegalStateException();
         AtomicInteger running = new AtomicInteger();
