@@ -14,6 +14,9 @@ public final class TableProperties {
     /** {@code serializable}, or {@code default}: the isolation of Spark's statements that ask for none. */
     public static final String ISOLATION = "isolation";
 
+    /** {@code true} lets Iceberg's own writers append through the catalog. */
+    public static final String ICEBERG_APPENDS = "iceberg.appends";
+
     public static final int MAX_COUNT = 100;
     public static final int MAX_VALUE_LENGTH = 1024;
 
@@ -53,6 +56,11 @@ public final class TableProperties {
                 || !StandardCharsets.UTF_8.newEncoder().canEncode(value)) {
             throw LedgerlineException.badRequest(
                     "The property " + name + " needs a text of at most " + MAX_VALUE_LENGTH + " whole characters.");
+        }
+        if (name.equalsIgnoreCase(ICEBERG_APPENDS)
+                && !(name.equals(ICEBERG_APPENDS) && (value.equals("true") || value.equals("false")))) {
+            throw LedgerlineException.badRequest(
+                    "Give it as iceberg.appends=true or iceberg.appends=false, in lower case.");
         }
         if (name.equalsIgnoreCase(ISOLATION)
                 && !(name.equals(ISOLATION) && (value.equals(MergeRequest.SERIALIZABLE) || value.equals("default")))) {

@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.Platform;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param imported whether it may remove paths that are not live, to keep the removal records of another log
  * @param columns how many leaves its actions were read by, if the table may have had more by then
  * @param checkedSlot as of which it was too young for its key to have been forgotten
+ * @param stock if one of Iceberg's writers sent it
  */
 public record CommitRequest(
         String tableId,
@@ -37,7 +39,8 @@ public record CommitRequest(
         @Nullable RunId merge,
         boolean imported,
         @Nullable Integer columns,
-        @Nullable Long checkedSlot) {
+        @Nullable Long checkedSlot,
+        @Nullable StockAppend stock) {
     private static final int MAX_TEXT_LENGTH = 256;
     private static final Pattern FINGERPRINT = Pattern.compile("\\p{Graph}{1,64}");
 
@@ -60,7 +63,7 @@ public record CommitRequest(
                     "A commit's where and isolation describe a read, so give its readVersion too.");
         }
         return new CommitRequest(
-                tableId, change, options, keyOf(options, platform), null, null, null, false, null, null);
+                tableId, change, options, keyOf(options, platform), null, null, null, false, null, null, null);
     }
 
     public static String keyOf(CommitOptions options, Platform platform) {
@@ -68,7 +71,8 @@ public record CommitRequest(
     }
 
     public static CommitRequest ofMerge(String tableId, Change change, CommitOptions options, RunId merge) {
-        return new CommitRequest(tableId, change, options, keyOfMerge(merge), null, null, merge, false, null, null);
+        return new CommitRequest(
+                tableId, change, options, keyOfMerge(merge), null, null, merge, false, null, null, null);
     }
 
     public static String keyOfMerge(RunId merge) {
@@ -87,31 +91,42 @@ public record CommitRequest(
 
     public CommitRequest checkedAt(long slot) {
         return new CommitRequest(
-                tableId, change, options, key, alteration, restoredVersion, merge, imported, columns, slot);
+                tableId, change, options, key, alteration, restoredVersion, merge, imported, columns, slot, stock);
+    }
+
+    public CommitRequest fromStockWriter(StockAppend append) {
+        requireShort(
+                "name of the stream",
+                append.progress() == null ? null : append.progress().app());
+        return new CommitRequest(tableId, change, options, key, null, null, null, false, null, null, append);
     }
 
     public CommitRequest importing() {
-        return new CommitRequest(tableId, change, options, key, null, null, null, true, null, null);
+        return new CommitRequest(tableId, change, options, key, null, null, null, true, null, null, null);
     }
 
     public CommitRequest readByColumns(int count) {
-        return new CommitRequest(tableId, change, options, key, null, null, null, false, count, null);
+        return new CommitRequest(tableId, change, options, key, null, null, null, false, count, null, null);
     }
 
     public CommitRequest altering(TableChange how) {
         Change nothing = new Change(
                 List.of(), List.of(), false, digestOf(new String(Json.toBytes(how), StandardCharsets.UTF_8)));
-        return new CommitRequest(tableId, nothing, options, key, how, null, null, false, null, null);
+        return new CommitRequest(tableId, nothing, options, key, how, null, null, false, null, null, null);
     }
 
     /** The sequencer works the actions out, and a repeat would have others, so the digest is of the version. */
     public CommitRequest restoring(long version) {
         Change actions = new Change(List.of(), List.of(), true, digestOf("restore " + version));
-        return new CommitRequest(tableId, actions, options, key, null, version, null, false, null, null);
+        return new CommitRequest(tableId, actions, options, key, null, version, null, false, null, null, null);
     }
 
     /** The answer to this request, given that an earlier commit had its key. */
     public CommitResult resultFrom(Receipt earlier) {
+        if (stock != null) {
+            // Its manifests may be gone by now, so a repeat is known by its key alone.
+            return new CommitResult(earlier.version(), earlier.outcome() instanceof Outcome.Skipped);
+        }
         CommitResult result = earlier.answerTo(change.digest());
         if (result == null) {
             throw LedgerlineException.badRequest("This Idempotency-Key was used for version " + earlier.version()

@@ -24,6 +24,7 @@ import dev.ledgerline.core.sequence.SingleUse;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Findings;
 import dev.ledgerline.core.snapshot.Resolution;
+import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
@@ -242,8 +243,12 @@ public final class Committer {
         }
 
         private List<Entry> decideAnew(TableState draft, long timeMillis) {
-            Entry.Epoch epoch = epoch();
-            if (epoch != null && isRepeat(epoch, draft)) {
+            StockAppend stock = request.stock();
+            Entry.Epoch epoch = stock == null ? epoch() : stock.epoch(draft.version() + 1, timeMillis);
+            boolean isRepeat = stock == null
+                    ? epoch != null && isRepeat(epoch, draft)
+                    : stock.isRepeat(draft, change.addCount(), liveAdds(draft));
+            if (isRepeat) {
                 result = new CommitResult(draft.version(), true);
                 return List.of(new Entry.EpochSkipped(request.key(), change.digest(), timeMillis));
             }
@@ -261,7 +266,7 @@ public final class Committer {
                     altered(draft),
                     request.merge(),
                     epoch,
-                    null);
+                    StockAppend.makeRoomFor(epoch, draft));
             return request.alteration() == null
                     ? List.of(commit)
                     : Stream.concat(expiry.entries(draft).stream(), Stream.of(commit))
@@ -287,8 +292,15 @@ public final class Committer {
                     draft);
         }
 
+        private long liveAdds(TableState draft) {
+            return isStale(draft) ? 0 : Rows.count(resolution.adds().liveRowsIn(draft.files()));
+        }
+
         private void requireAdmissible(TableState draft) {
             request.requireNext(draft);
+            if (request.stock() != null) {
+                request.stock().requireAdmissible(draft, liveAdds(draft));
+            }
             if (request.merge() != null && draft.merge(request.merge()).isEmpty()) {
                 throw LedgerlineException.notFound("Merge " + request.merge() + " was abandoned or has expired.");
             }

@@ -40,6 +40,11 @@ final class LastingRefusal {
     }
 
     private static String keyOf(CommitRequest request) {
+        if (request.stock() != null) {
+            // One copy may have found its files and another not.
+            return KeySearch.hash(
+                    "refused:" + request.key() + " " + request.stock().baseVersion());
+        }
         CommitOptions options = request.options();
         byte[] meaning = Json.toBytes(Arrays.asList(
                 request.key(),

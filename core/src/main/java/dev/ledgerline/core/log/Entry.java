@@ -86,7 +86,7 @@ public sealed interface Entry {
      * @param guarded whether it was based on a read, as merges and restores are
      * @param definition the table's new definition, if it changes
      * @param merge the merge that it ends
-     * @param restoredEpochs the last epoch of every streaming writer from now on, if a restore changes them
+     * @param restoredEpochs the last epoch of every streaming writer from now on, if a restore changes them or old marks give way
      */
     @Tag("commit")
     record Commit(
@@ -119,11 +119,17 @@ public sealed interface Entry {
      * How far a streaming writer has got.
      *
      * @param fingerprint what the writer says of that epoch's content, if anything
+     * @param mark if the writer is one of Iceberg's
      */
     record Epoch(
             @Tag("a") String app,
             @Tag("n") long number,
-            @Tag("f") @Nullable String fingerprint) {}
+            @Tag("f") @Nullable String fingerprint,
+            @Tag("m") @Nullable StreamMark mark) {
+        public Epoch(String app, long number, @Nullable String fingerprint) {
+            this(app, number, fingerprint, null);
+        }
+    }
 
     /**
      * A commit was left out, since the table had its epoch. Its key is kept, or a late copy of it could land once a

@@ -12,6 +12,8 @@ import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Handles;
+import dev.ledgerline.core.commit.StockAppend;
+import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.IndexAhead;
@@ -87,10 +89,58 @@ final class Commits {
     }
 
     CommitResult commit(Change change, CommitOptions options) {
-        TableState known = table.head().peek();
-        TableState state = known.exists() && known.id().equals(pin.id()) ? known : table.current();
+        TableState state = pinnedState();
         return send(state, CommitRequest.of(state.id(), change, options, storage.platform()))
                 .finish();
+    }
+
+    /**
+     * Any refusal, even by {@code files}, goes through the log. So it ends in {@link StockAppend#FINAL} only if no copy has
+     * landed or ever will, and a repeat of one that landed succeeds whatever has become of its files.
+     */
+    CommitResult appendStock(Supplier<Change> files, CommitOptions options, StockAppend append) {
+        try {
+            return sendStock(files.get(), options, append);
+        } catch (LedgerlineException refusal) {
+            if (refusal.code().status() >= 500) {
+                throw refusal;
+            }
+            try {
+                return sendStock(Change.EMPTY, options, append.objecting(refusal.detail()));
+            } catch (LedgerlineException decided) {
+                throw Outcome.Cause.withStatus(decided.code().status()) == null ? decided : asFinal(refusal, append);
+            }
+        }
+    }
+
+    private CommitResult sendStock(Change change, CommitOptions options, StockAppend append) {
+        TableState state = pinnedState();
+        CommitRequest request =
+                CommitRequest.of(state.id(), change, options.withRefuseRemoved(true), storage.platform());
+        return send(state, request.fromStockWriter(append)).finish();
+    }
+
+    private LedgerlineException asFinal(LedgerlineException refusal, StockAppend append) {
+        TableState head = table.current();
+        long base = append.baseVersion();
+        long forgottenSlot = head.layout().forgottenSlot();
+        boolean keepsKeys = forgottenSlot == 0
+                || (base > 0
+                        && base >= head.oldestVersion()
+                        && base <= head.version()
+                        && forgottenSlot <= table.versions().slotOf(head, base).number());
+        return keepsKeys
+                ? new LedgerlineException(refusal.code(), refusal.detail() + " " + StockAppend.FINAL, refusal)
+                : new LedgerlineException(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        refusal.detail() + " The table has forgotten keys since version " + base
+                                + ", which the writer read, so an earlier copy may have landed. Keep the files.",
+                        refusal);
+    }
+
+    private TableState pinnedState() {
+        TableState known = table.head().peek();
+        return known.exists() && known.id().equals(pin.id()) ? known : table.current();
     }
 
     /** The lines are read by the columns that this process knows of, and again if the sequencer knows better. */

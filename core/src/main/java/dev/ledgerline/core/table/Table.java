@@ -19,9 +19,11 @@ import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.Handles;
+import dev.ledgerline.core.commit.StockAppend;
 import dev.ledgerline.core.fill.KeylessRows;
 import dev.ledgerline.core.keyset.KeySetBuilder;
 import dev.ledgerline.core.keyset.KeySets;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunWriter;
@@ -44,6 +46,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,22 +110,35 @@ public final class Table {
     }
 
     public TableInfo describe(At at) {
+        return atVersion(at, Table::infoOf);
+    }
+
+    public MarkedVersion describeWithMarks(At at) {
         return atVersion(
                 at,
-                (table, head, state) -> new TableInfo(
-                        state.version(),
-                        Instant.ofEpochMilli(state.timeMillis()),
-                        state.files().liveFiles(),
-                        state.removalRecords(table.clock().earliestMillis()),
-                        state.upkeep().checkpointVersion(),
-                        state.definition(),
-                        state.id(),
-                        table.dataFiles().location(),
-                        table.storage().store().location(),
-                        head.slot(),
-                        head.sequencerAddress(),
-                        state.files().runs().size(),
-                        state.epochNumbers()));
+                (table, head, state) -> new MarkedVersion(
+                        infoOf(table, head, state),
+                        state.epochs().values().stream()
+                                .map(Entry.Epoch::mark)
+                                .filter(Objects::nonNull)
+                                .toList()));
+    }
+
+    private static TableInfo infoOf(TableLog table, TableState head, TableState state) {
+        return new TableInfo(
+                state.version(),
+                Instant.ofEpochMilli(state.timeMillis()),
+                state.files().liveFiles(),
+                state.removalRecords(table.clock().earliestMillis()),
+                state.upkeep().checkpointVersion(),
+                state.definition(),
+                state.id(),
+                table.dataFiles().location(),
+                table.storage().store().location(),
+                head.slot(),
+                head.sequencerAddress(),
+                state.files().runs().size(),
+                state.epochNumbers());
     }
 
     /** Counts the files here, and has the rest from the sequencer if that answers. */
@@ -210,6 +226,11 @@ public final class Table {
     /** Like {@link #commit}, and tells whether it was skipped for its epoch. */
     public CommitResult commitForResult(Change change, CommitOptions options) {
         return serving(on -> on.commits.commit(change, options));
+    }
+
+    /** Commits the files of one of Iceberg's writers, by the rules of {@link StockAppend}. The options have a key. */
+    public CommitResult appendStock(Supplier<Change> files, CommitOptions options, StockAppend append) {
+        return serving(on -> on.commits.appendStock(files, options, append));
     }
 
     /** Commits a few JSON Lines, mostly without asking the store for the newest state first. */

@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.ListedDates;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Store.Dated;
 import java.util.ArrayList;
@@ -17,14 +18,16 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * The part of a vacuum that deletes the files which a writer noted and never committed. That writer may only be paused,
- * so their paths are claimed for good: its commit is then refused, however late it comes.
+ * The part of a vacuum that deletes the files which a writer noted, or stored in the {@link StockFolders}, and never
+ * committed. That writer may only be paused, so their paths are claimed for good:
+ * its commit is then refused, however late it comes.
  */
 final class Orphans {
     /** A round writes three log entries, so it takes in many small notes, such as those of a Spark job's tasks. */
     private static final int NOTES_PER_ROUND = 1_000;
 
     private static final int PATHS_PER_ROUND = 8_000;
+    private static final int NAMES_PER_PAGE = 1_000;
 
     private final TableLog table;
     private final Storage storage;
@@ -43,6 +46,52 @@ final class Orphans {
     /** Hands {@code delete} the files that may go, a batch at a time. A dry run leaves the log and the notes alone. */
     void run(boolean dryRun, Consumer<List<Dated>> delete) {
         long nowMillis = table.clock().earliestMillis();
+        takeNoted(nowMillis, dryRun, delete);
+        TableState state = table.current();
+        // A stream that is down keeps the names of its uncommitted files in its checkpoint.
+        long oldMillis = nowMillis
+                - Math.max(
+                        WriteNotes.PATIENCE.toMillis(),
+                        state.definition().retention().toMillis());
+        StockFolders folders = StockFolders.of(state.id());
+        forEachOld(folders.data(), oldMillis, paths -> round(paths, table.current(), dryRun, delete));
+        forEachOld(folders.manifests(), oldMillis, paths -> takeManifests(paths, delete));
+    }
+
+    private void forEachOld(String folder, long oldMillis, Consumer<Set<String>> take) {
+        Set<String> old = new HashSet<>();
+        for (String after = ""; after != null; ) {
+            List<Dated> page = dataFiles.listDated(folder + "/", after, NAMES_PER_PAGE);
+            List<String> names = page == null
+                    ? dataFiles.list(folder + "/", after, NAMES_PER_PAGE)
+                    : page.stream().map(Dated::name).toList();
+            (page == null
+                            ? ListedDates.findAll(
+                                    names, dataFiles, storage.resources().cores())
+                            : page)
+                    .stream()
+                            .filter(file -> file.storedMillis().orElse(oldMillis) < oldMillis)
+                            .map(Dated::name)
+                            .filter(WriteNotes::couldBeCommitted)
+                            .forEach(old::add);
+            after = names.size() < NAMES_PER_PAGE ? null : names.get(names.size() - 1);
+            if (old.size() >= PATHS_PER_ROUND || (after == null && !old.isEmpty())) {
+                take.accept(old);
+                old.clear();
+            }
+        }
+    }
+
+    /** No commit names a manifest, so none is claimed. */
+    private void takeManifests(Set<String> paths, Consumer<List<Dated>> delete) {
+        try (DeadFiles deadFiles = new DeadFiles(storage)) {
+            delete.accept(storedAmong(pathsOf(deadFiles.unknownAmong(paths, table.current())).stream()
+                    .filter(path -> path.contains(".avro"))
+                    .toList()));
+        }
+    }
+
+    private void takeNoted(long nowMillis, boolean dryRun, Consumer<List<Dated>> delete) {
         List<String> overdue = notes.overdue(nowMillis, "", NOTES_PER_ROUND);
         while (!overdue.isEmpty()) {
             TableState state = table.current();

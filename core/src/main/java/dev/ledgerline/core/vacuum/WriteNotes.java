@@ -114,7 +114,7 @@ public final class WriteNotes {
     }
 
     /** The log takes no claim on any other path, so such a one would fail every vacuum. */
-    private static boolean couldBeCommitted(String path) {
+    static boolean couldBeCommitted(String path) {
         byte[] utf8 = path.getBytes(StandardCharsets.UTF_8);
         try {
             PathRules.check(utf8, utf8.length);

@@ -10,6 +10,7 @@ import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.vacuum.StockFolders;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -47,6 +48,29 @@ class OrphansTest {
 
         assertThat(folder.list("", "_ledgerline/~", 10)).containsExactly("nobody's");
         assertThat(vacuum.version()).isZero();
+    }
+
+    @Test
+    void whatIcebergsWritersLeaveGoesOnceItIsOld() {
+        cluster.store.setClock(cluster.clock::nowMillis);
+        StockFolders stock = StockFolders.of(tableId);
+        String committed = stock.data() + "/day=1/committed";
+        String abandoned = stock.data() + "/day=1/abandoned";
+        String manifest = stock.manifests() + "/m0.avro";
+        Store dated = cluster.store.under(TableFixture.NAME);
+        List.of(committed, abandoned, manifest, "data/nobody's")
+                .forEach(path -> dated.create(path, ByteBuffer.allocate(1)));
+        writer.commit(Edit.add(committed, 1));
+        assertThat(deletedBy(vacuum, false)).isEmpty();
+
+        outwaitTheWriter();
+        cluster.clock.advance(Cluster.DEFINITION.retention());
+        dated.create(stock.data() + "/young", ByteBuffer.allocate(1));
+
+        assertThat(deletedBy(vacuum, true)).containsExactly(abandoned, manifest);
+        assertThat(deletedBy(vacuum, false)).containsExactly(abandoned, manifest);
+        assertThatThrownBy(() -> TableFixture.commit(writer.table(), Edit.add(abandoned, 1), true, CommitOptions.NONE))
+                .hasMessageContaining("acuum");
     }
 
     @Test
