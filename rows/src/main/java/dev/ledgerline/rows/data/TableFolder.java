@@ -83,8 +83,12 @@ public final class TableFolder {
     /** Makes the files readable, in the same order, and refuses a damaged one. {@link #release} frees the space. */
     public List<LocalFile> fetch(List<DataFile> files, Scratch scratch) {
         List<LocalFile> local = fetchUnchecked(files, scratch);
-        local.parallelStream().forEach(file -> CheckedFile.requireWhole(file.path(), file.location()));
+        requireWhole(local);
         return local;
+    }
+
+    static void requireWhole(List<LocalFile> files) {
+        files.parallelStream().forEach(file -> CheckedFile.requireWhole(file.path(), file.location()));
     }
 
     /** For a caller that tests the files' checksums itself. */
@@ -97,16 +101,21 @@ public final class TableFolder {
                                     + " %,d. Narrow the condition, or read the table with Spark.")
                             .formatted(remoteBytes, scratch.usableBytes()));
         }
-        List<LocalFile> local = files.stream()
-                .map(file -> new LocalFile(
-                        file,
-                        isRemote(file) ? scratch.newPath() : Path.of(file.location(location)),
-                        file.location(location)))
-                .toList();
-        inParallel(
-                local.stream().filter(file -> isRemote(file.entry())).toList(), file -> storeAt(folderOf(file.entry()))
-                        .getFile(file.entry().path(), file.entry().size(), file.path()));
+        List<LocalFile> local =
+                files.stream().map(file -> placeOf(file, scratch)).toList();
+        inParallel(local.stream().filter(file -> isRemote(file.entry())).toList(), this::copy);
         return local;
+    }
+
+    /** Where a file lies, or where a remote one is to be {@linkplain #copy copied}. */
+    LocalFile placeOf(DataFile file, Scratch scratch) {
+        return new LocalFile(
+                file, isRemote(file) ? scratch.newPath() : Path.of(file.location(location)), file.location(location));
+    }
+
+    void copy(LocalFile file) {
+        storeAt(folderOf(file.entry()))
+                .getFile(file.entry().path(), file.entry().size(), file.path());
     }
 
     public void release(List<LocalFile> fetched) {
@@ -143,7 +152,7 @@ public final class TableFolder {
         return file.root() == null ? location : file.root();
     }
 
-    private boolean isRemote(DataFile file) {
+    public boolean isRemote(DataFile file) {
         return isRemote(folderOf(file));
     }
 

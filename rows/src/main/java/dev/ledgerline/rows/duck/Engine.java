@@ -22,7 +22,10 @@ import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBPreparedStatement;
 import org.duckdb.DuckDBScalarFunctionBuilder;
+import org.duckdb.DuckDBTableFunction;
+import org.duckdb.DuckDBTableFunctionBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,7 @@ public final class Engine implements AutoCloseable {
 
     private final DuckDBConnection connection;
     private final Scratch scratch;
+    private final List<String> lists = new ArrayList<>();
     private int names;
     private boolean streaming;
 
@@ -127,17 +131,34 @@ public final class Engine implements AutoCloseable {
         }
     }
 
+    /** Runs a query again whose streamed result has failed without a cause, which it then throws. Otherwise it returns what to throw. */
+    public LedgerlineException failureOf(String sql) {
+        read("SELECT max(hash(COLUMNS(*))) FROM query(" + Sql.text(sql) + ")", rows -> {});
+        return new LedgerlineException(ErrorCode.INTERNAL, "The query failed, but not when repeated. Run it again.");
+    }
+
+    /** A statement whose result is computed a little ahead of its reader. The caller closes it. */
+    DuckDBPreparedStatement prepareStream(String sql) throws SQLException {
+        setStreaming(true, "4MB");
+        return (DuckDBPreparedStatement) connection.prepareStatement(sql);
+    }
+
+    private void setStreaming(boolean stream, String buffer) {
+        if (streaming != stream) {
+            execute("SET streaming_buffer_size = '" + buffer + "'; SET " + DuckDBDriver.JDBC_STREAM_RESULTS + " = "
+                    + stream);
+            streaming = stream;
+        }
+    }
+
     /** Computes a whole result in memory, and reads it. */
     public void read(String sql, Use<ResultSet> reader, String... parameters) {
         query(sql, false, reader, parameters);
     }
 
     private void query(String sql, boolean stream, Use<ResultSet> reader, String... parameters) {
-        if (streaming != stream) {
-            // With the default buffer, most cores would wait for the reader of a wide result.
-            execute("SET streaming_buffer_size = '128MB'; SET " + DuckDBDriver.JDBC_STREAM_RESULTS + " = " + stream);
-            streaming = stream;
-        }
+        // With the default buffer, most cores would wait for the reader of a wide result.
+        setStreaming(stream, "128MB");
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             for (int i = 0; i < parameters.length; i++) {
                 statement.setString(i + 1, parameters[i]);
@@ -258,6 +279,26 @@ public final class Engine implements AutoCloseable {
         }
     }
 
+    /** The same for a function that gives a table. */
+    String defineTable(DuckDBTableFunction<?, ?, ?> function) {
+        String name = newName();
+        try (DuckDBTableFunctionBuilder builder = DuckDBFunctions.tableFunction()) {
+            builder.withName(name)
+                    .withProjectionPushdown()
+                    .withFunction(function)
+                    .register(connection);
+            return name;
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    /** Frees what is behind the expressions that {@link #constantList} and {@link #fileList} have given. */
+    void forgetLists() {
+        lists.forEach(list -> execute("RESET VARIABLE " + list));
+        lists.clear();
+    }
+
     /** An expression for a list of texts, which keeps the SQL short however long the list is. */
     public String constantList(List<? extends @Nullable String> texts) {
         return constantList(texts, "item");
@@ -282,6 +323,7 @@ public final class Engine implements AutoCloseable {
         });
         execute("SET VARIABLE %1$s = (SELECT list(%2$s ORDER BY rowid) FROM %1$s); DROP TABLE %1$s"
                 .formatted(table, element));
+        lists.add(table);
         return "getvariable('" + table + "')";
     }
 
@@ -294,7 +336,7 @@ public final class Engine implements AutoCloseable {
         }
     }
 
-    private static LedgerlineException failure(SQLException cause) {
+    static LedgerlineException failure(SQLException cause) {
         String message = WRAPPING.matcher(Objects.toString(cause.getMessage())).replaceAll("");
         if (message.startsWith("Out of Memory Error")) {
             return new LedgerlineException(

@@ -54,10 +54,14 @@ public final class Scratch implements AutoCloseable {
         return folder.toFile().getUsableSpace();
     }
 
+    /** The folder is renamed first, so that a transfer which was given up can add nothing to it. */
     @Override
     public void close() {
+        if (!lock.isOpen()) {
+            return;
+        }
         try (lock) {
-            Folders.delete(folder);
+            Folders.delete(Files.move(folder, folder.resolveSibling(folder.getFileName() + "-closed")));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

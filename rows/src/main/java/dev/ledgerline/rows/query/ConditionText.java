@@ -10,6 +10,7 @@ import dev.ledgerline.rows.duck.Sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,11 @@ final class ConditionText {
     private static final Map<String, String> MIRRORED = Map.of("<", ">", "<=", ">=", ">", "<", ">=", "<=");
 
     private final TableDefinition table;
+    private final Function<JsonNode, @Nullable String> literals;
 
-    ConditionText(TableDefinition table) {
+    /** @param literals spells a constant, for a coordinator or for DuckDB */
+    ConditionText(TableDefinition table, Function<JsonNode, @Nullable String> literals) {
+        this.literals = literals;
         this.table = table;
     }
 
@@ -105,20 +109,24 @@ final class ConditionText {
 
     private @Nullable String compare(JsonNode column, String sign, JsonNode constant) {
         Operand operand = Operand.of(column, table);
-        return operand == null ? null : operand.compare(sign, constant);
+        return operand == null ? null : compare(operand, sign, constant);
     }
 
-    private static @Nullable String between(Operand operand, JsonNode ends, JsonNode children) {
-        String lower = operand.compare(ends.path("lower_inclusive").asBoolean() ? ">=" : ">", children.path(1));
-        String upper = operand.compare(ends.path("upper_inclusive").asBoolean() ? "<=" : "<", children.path(2));
+    private @Nullable String compare(Operand operand, String sign, JsonNode constant) {
+        return operand.compare(sign, constant, literals.apply(constant));
+    }
+
+    private @Nullable String between(Operand operand, JsonNode ends, JsonNode children) {
+        String lower = compare(operand, ends.path("lower_inclusive").asBoolean() ? ">=" : ">", children.path(1));
+        String upper = compare(operand, ends.path("upper_inclusive").asBoolean() ? "<=" : "<", children.path(2));
         return lower == null || upper == null ? null : "(" + lower + " AND " + upper + ")";
     }
 
-    private static @Nullable String in(Operand operand, JsonNode children) {
+    private @Nullable String in(Operand operand, JsonNode children) {
         List<String> items = new ArrayList<>();
         for (int i = 1; i < children.size(); i++) {
             String item =
-                    operand.cutToDate() ? operand.compare("=", children.get(i)) : Constants.literal(children.get(i));
+                    operand.cutToDate() ? compare(operand, "=", children.get(i)) : literals.apply(children.get(i));
             if (item == null) {
                 return null;
             }
@@ -127,8 +135,8 @@ final class ConditionText {
         return operand.cutToDate() ? any(items) : operand.column() + " IN (" + String.join(", ", items) + ")";
     }
 
-    private static @Nullable String prefix(Operand operand, JsonNode constant) {
-        if (operand.type() != Primitive.STRING || Constants.literal(constant) == null) {
+    private @Nullable String prefix(Operand operand, JsonNode constant) {
+        if (operand.type() != Primitive.STRING || literals.apply(constant) == null) {
             return null;
         }
         String prefix = constant.at("/value/value").asText();

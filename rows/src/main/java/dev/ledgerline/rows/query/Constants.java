@@ -43,6 +43,27 @@ final class Constants {
         };
     }
 
+    /** The same in DuckDB's SQL, which would give a bare number another type, and so perhaps another value. */
+    static @Nullable String typedLiteral(JsonNode expression) {
+        String literal = literal(expression);
+        if (literal == null || literal.contains("\0")) {
+            return null;
+        }
+        JsonNode type = expression.at("/value/type");
+        return switch (type.path("id").asText()) {
+            case "FLOAT", "DOUBLE" ->
+                Sql.text(literal.replace("'", "")) + "::" + type.path("id").asText();
+            case "DECIMAL" ->
+                "'%s'::DECIMAL(%s, %s)"
+                        .formatted(
+                                literal,
+                                type.at("/type_info/width").asInt(),
+                                type.at("/type_info/scale").asInt());
+            case "TIMESTAMP WITH TIME ZONE" -> literal.replace("TIMESTAMP", "TIMESTAMPTZ");
+            default -> literal;
+        };
+    }
+
     private static BigInteger whole(JsonNode value) {
         return value.isObject()
                 ? value.path("upper")

@@ -31,10 +31,9 @@ record Operand(String column, DataType type, boolean cutToDate) {
         return path.path(path.size() - 1).asText().equals(function);
     }
 
-    /** The comparison with a constant; null if the constant has no literal. */
+    /** The comparison with a constant; null if the constant has no {@code literal}. */
     @Nullable
-    String compare(String sign, JsonNode constant) {
-        String literal = Constants.literal(constant);
+    String compare(String sign, JsonNode constant, @Nullable String literal) {
         if (literal == null || !cutToDate) {
             return literal == null ? null : column + " " + sign + " " + literal;
         }

@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
@@ -12,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, for each table in a query, a condition that every row which matters to the result satisfies.
@@ -32,12 +35,21 @@ public final class Pushdown {
 
     private final Map<String, StandIn> standIns = new HashMap<>();
 
-    private record StandIn(String view, TableDefinition table, List<String> conditions) {}
+    private record StandIn(String view, TableDefinition table, List<Scan> scans) {}
+
+    /** @param filters those that came to rest on it */
+    private record Scan(JsonNode filters) {}
 
     private Pushdown() {}
 
     /** The condition of each view, by name. The views must not exist yet. */
     public static Map<String, String> conditions(Engine engine, String sql, Map<String, TableDefinition> views) {
+        Map<String, String> conditions = new HashMap<>();
+        uses(engine, sql, views).forEach((view, use) -> conditions.put(view, use.condition()));
+        return conditions;
+    }
+
+    static Map<String, TableUse> uses(Engine engine, String sql, Map<String, TableDefinition> views) {
         Pushdown pushdown = new Pushdown();
         views.forEach((view, table) -> pushdown.createStandIn(engine, view, table));
         String others =
@@ -46,13 +58,24 @@ public final class Pushdown {
         Optional<JsonNode> plan = Introspection.plan(engine, sql);
         engine.execute("SET disabled_optimizers = ''");
         plan.ifPresent(pushdown::visit);
-        Map<String, String> conditions = new HashMap<>();
+        Map<String, TableUse> uses = new HashMap<>();
         for (StandIn standIn : pushdown.standIns.values()) {
-            String condition = plan.isPresent() ? ConditionText.any(standIn.conditions()) : ALL;
-            conditions.put(standIn.view(), acceptedOrAll(condition, standIn.table()));
+            uses.put(standIn.view(), plan.isPresent() ? useOf(standIn) : new TableUse(ALL, ALL));
             engine.execute("DROP VIEW " + Sql.name(standIn.view()));
         }
-        return conditions;
+        return uses;
+    }
+
+    private static TableUse useOf(StandIn standIn) {
+        return new TableUse(
+                acceptedOrAll(condition(standIn, Constants::literal), standIn.table()),
+                condition(standIn, Constants::typedLiteral));
+    }
+
+    private static String condition(StandIn standIn, Function<JsonNode, @Nullable String> literals) {
+        ConditionText text = new ConditionText(standIn.table(), literals);
+        return ConditionText.any(
+                standIn.scans().stream().map(scan -> text.of(scan.filters())).toList());
     }
 
     private void createStandIn(Engine engine, String view, TableDefinition table) {
@@ -68,12 +91,12 @@ public final class Pushdown {
         StandIn filtered = standIns.get(
                 node.at("/children/0/children/0/children/0/function_data/table").asText());
         if (scanned != null) {
-            scanned.conditions().add(ALL);
+            scanned.scans().add(new Scan(MissingNode.getInstance()));
         } else if (filtered != null
                 && node.path("type").asText().equals("LOGICAL_FILTER")
                 && node.at("/children/0/type").asText().equals("LOGICAL_LIMIT")
                 && node.at("/children/0/children/0/type").asText().equals("LOGICAL_PROJECTION")) {
-            filtered.conditions().add(new ConditionText(filtered.table()).of(node.path("expressions")));
+            filtered.scans().add(new Scan(node.path("expressions")));
         } else {
             node.forEach(this::visit);
         }

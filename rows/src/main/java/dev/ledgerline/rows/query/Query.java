@@ -1,16 +1,10 @@
 package dev.ledgerline.rows.query;
 
 import dev.ledgerline.api.At;
-import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
-import dev.ledgerline.client.Plan;
 import dev.ledgerline.rows.data.FileScan;
-import dev.ledgerline.rows.data.LocalFile;
-import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
 import java.io.Writer;
@@ -24,16 +18,15 @@ import java.util.Objects;
 
 /** One {@code SELECT}, bound to fixed versions of its tables. Not thread-safe. */
 public final class Query implements AutoCloseable {
-    /** The most files of one table that a query reads: their list is held in memory. */
-    public static final int MAX_FILES = 1_000_000;
 
     private final LedgerlineClient client;
     private final Engine engine;
     private final String sql;
     private final Map<String, TablePlan> views = new LinkedHashMap<>();
-    private final List<FilesRead> filesRead = new ArrayList<>();
+    private final Map<String, TableUse> uses;
+    private final List<TableRows> tables = new ArrayList<>();
 
-    /** How many of a table's files were planned; the rest of its live files were skipped. */
+    /** How many of a table's files were read; the rest of its live files were skipped. */
     public record FilesRead(TablePlan plan, long files) {}
 
     private Query(LedgerlineClient client, Engine engine, String text, At at) {
@@ -50,7 +43,7 @@ public final class Query implements AutoCloseable {
             infos.put(view, info);
             definitions.put(view, info.definition());
         });
-        Map<String, String> conditions = Pushdown.conditions(engine, sql, definitions);
+        uses = Pushdown.uses(engine, sql, definitions);
         references
                 .views()
                 .forEach((view, reference) -> views.put(
@@ -58,7 +51,7 @@ public final class Query implements AutoCloseable {
                         new TablePlan(
                                 reference.table(),
                                 Objects.requireNonNull(infos.get(view)),
-                                Objects.requireNonNull(conditions.get(view)))));
+                                Objects.requireNonNull(uses.get(view)).condition())));
     }
 
     /**
@@ -82,7 +75,8 @@ public final class Query implements AutoCloseable {
 
     /** Fails as running the query would if it names an unknown column, without planning any files. */
     public void check() {
-        views.forEach((view, plan) -> createView(view, plan, List.of()));
+        views.forEach(
+                (view, plan) -> createView(view, FileScan.of(engine, plan.info().definition(), List.of())));
         engine.columnsOf(sql, ResultText.Column::new);
     }
 
@@ -101,47 +95,43 @@ public final class Query implements AutoCloseable {
 
     @Override
     public void close() {
-        engine.close();
+        try (engine) {
+            tables.forEach(TableRows::close);
+        }
     }
 
     private List<FilesRead> stream(String select, Engine.Use<ResultSet> reader) {
-        if (!engine.tryStream(select, reader)) {
-            // Again, to learn the cause. The failure has taken the views with it.
-            engine.execute("ROLLBACK");
-            planFiles();
-            engine.read("SELECT max(hash(COLUMNS(*))) FROM query(" + Sql.text(select) + ")", rows -> {});
-            throw new LedgerlineException(ErrorCode.INTERNAL, "The query failed, but not when repeated. Run it again.");
+        try {
+            if (!engine.tryStream(select, reader)) {
+                requireScansWhole();
+                // Again, to learn the cause. The failure has taken the views with it.
+                engine.execute("ROLLBACK");
+                planFiles();
+                throw engine.failureOf(select);
+            }
+        } finally {
+            requireScansWhole();
         }
-        return List.copyOf(filesRead);
+        return tables.stream().map(TableRows::filesRead).toList();
+    }
+
+    private void requireScansWhole() {
+        tables.forEach(table -> table.failure().ifPresent(cause -> {
+            throw cause;
+        }));
     }
 
     private void planFiles() {
-        filesRead.clear();
+        tables.forEach(TableRows::close);
+        tables.clear();
         views.forEach((view, plan) -> {
-            List<DataFile> files = filesOf(plan);
-            filesRead.add(new FilesRead(plan, files.size()));
-            createView(view, plan, new TableFolder(plan.info().location()).fetch(files, engine.scratch()));
+            TableRows rows = new TableRows(engine, plan.in(client), plan, Objects.requireNonNull(uses.get(view)));
+            tables.add(rows);
+            createView(view, rows.select());
         });
     }
 
-    private void createView(String view, TablePlan plan, List<LocalFile> files) {
-        engine.execute("CREATE OR REPLACE VIEW %s AS %s"
-                .formatted(Sql.name(view), FileScan.of(engine, plan.info().definition(), files)));
-    }
-
-    private List<DataFile> filesOf(TablePlan table) {
-        List<DataFile> files = new ArrayList<>();
-        try (Plan plan = table.in(client).plan(table.request())) {
-            for (DataFile file : plan) {
-                if (files.size() == MAX_FILES) {
-                    throw LedgerlineException.tooLarge(("The query needs more than %,d files of '%s', the limit for one"
-                                    + " process. Narrow its condition, optimize the table, or read it with Spark.")
-                            .formatted(MAX_FILES, table.table()));
-                }
-                files.add(file);
-            }
-        }
-        files.sort(FileScan.ARRIVAL);
-        return files;
+    private void createView(String view, String select) {
+        engine.execute("CREATE OR REPLACE VIEW %s AS %s".formatted(Sql.name(view), select));
     }
 }
