@@ -35,6 +35,7 @@ class ArchitectureTest {
             "envelope",
             "plan",
             "catalog",
+            "members",
             "snapshot",
             "keyset",
             "log",

@@ -17,6 +17,7 @@ import dev.ledgerline.server.monitor.Pages;
 import dev.ledgerline.server.monitor.RequestMetrics;
 import dev.ledgerline.server.monitor.Vitals;
 import dev.ledgerline.server.peer.HttpPeers;
+import dev.ledgerline.server.peer.MemberRoutes;
 import dev.ledgerline.server.peer.PeerRoutes;
 import dev.ledgerline.server.routes.Api;
 import dev.ledgerline.server.routes.VersionWatch;
@@ -88,6 +89,7 @@ public final class Coordinator implements AutoCloseable {
         routes = Stream.of(
                         Api.routes(ledger, resources, admission, watch),
                         new PeerRoutes(ledger, admission.peers(), admission.followers()).routes(),
+                        new MemberRoutes(ledger, admission.followers()).routes(),
                         new IcebergCatalog(ledger, resources, admission).routes(),
                         monitor.routes(),
                         Pages.routes())

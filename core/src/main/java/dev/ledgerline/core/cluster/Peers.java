@@ -1,8 +1,12 @@
 package dev.ledgerline.core.cluster;
 
+import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.members.Report;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** How a coordinator reaches the others. Only speed depends on it: the store decides everything. */
 public interface Peers {
@@ -41,6 +45,11 @@ public interface Peers {
     /** Has the peer run {@link Ledger#slotsAfter}. Returns no bytes if it fails to, or takes longer than allowed. */
     default byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
         return new byte[0];
+    }
+
+    /** See {@link Members.Line}. */
+    default CompletableFuture<Optional<Report>> greet(String address, long asked, long asker) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     /** Whether the peer answers, and says that it {@link Ledger#canRead}. */

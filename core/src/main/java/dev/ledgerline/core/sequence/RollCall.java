@@ -1,8 +1,8 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.members.Members;
 import dev.ledgerline.core.runtime.SideBySide;
-import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,19 +16,19 @@ public final class RollCall {
     public static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private final TableLog table;
-    private final Roster roster;
+    private final Members members;
     private final Feed.Line line;
 
     private record Answer(String incarnation, List<LogCheck.Seen> seen) {}
 
-    private RollCall(TableLog table, Roster roster, Feed.Line line) {
+    private RollCall(TableLog table, Members members, Feed.Line line) {
         this.table = table;
-        this.roster = roster;
+        this.members = members;
         this.line = line;
     }
 
-    public static void attach(TableLog table, Roster roster, Feed.Line line) {
-        table.head().check().askOthersWith(new RollCall(table, roster, line)::seenByOthers);
+    public static void attach(TableLog table, Members members, Feed.Line line) {
+        table.head().check().askOthersWith(new RollCall(table, members, line)::seenByOthers);
     }
 
     /**
@@ -36,12 +36,8 @@ public final class RollCall {
      *
      * @param table null if this process does not have it in memory
      */
-    public static byte[] answer(@Nullable TableLog table, Roster roster, Feed.Question question) {
-        try {
-            if (question.term() != roster.process() || !roster.has(question.proof())) {
-                return new byte[0];
-            }
-        } catch (StoreException e) {
+    public static byte[] answer(@Nullable TableLog table, Members members, Feed.Question question) {
+        if (!members.accepts(question.term(), question.proof())) {
             return new byte[0];
         }
         return Envelope.MESSAGE.seal(
@@ -51,21 +47,20 @@ public final class RollCall {
     }
 
     private List<LogCheck.Seen> seenByOthers() {
-        List<Roster.Member> members = table.binding().record() == null ? List.of() : roster.reachable();
+        List<Members.Listed> listed = table.binding().record() == null ? List.of() : members.toCall();
         List<LogCheck.Seen> seen = new CopyOnWriteArrayList<>();
         SideBySide.run(
                 table.storage().platform(),
-                members.stream()
+                listed.stream()
                         .<Runnable>map(member -> () -> seen.addAll(seenBy(member)))
                         .toList());
         return seen;
     }
 
-    private List<LogCheck.Seen> seenBy(Roster.Member member) {
-        byte[] reply =
-                line.ask(member.address(), () -> Feed.Question.rollCall(member.process(), roster.process()), PATIENCE);
+    private List<LogCheck.Seen> seenBy(Members.Listed member) {
+        byte[] reply = line.ask(member.address(), () -> Feed.Question.rollCall(member.id(), members.id()), PATIENCE);
         if (!Envelope.MESSAGE.isIntact(reply)) {
-            roster.noteSilent(member);
+            members.noteMissedRollCall(member);
             return List.of();
         }
         Answer answer = Envelope.MESSAGE.open("the reply of " + member.address(), reply, Answer.class);

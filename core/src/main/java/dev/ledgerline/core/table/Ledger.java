@@ -14,6 +14,7 @@ import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.members.Members;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.NoRoomException;
 import dev.ledgerline.core.plan.Planner;
@@ -24,7 +25,6 @@ import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.RollCall;
-import dev.ledgerline.core.sequence.Roster;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Store;
@@ -64,7 +64,7 @@ public final class Ledger implements AutoCloseable {
     private final Resources resources;
     private final Planner planner;
     private final Peers peers;
-    private final Roster roster;
+    private final Members members;
     private final Catalog catalog;
     private final OpenTables tables;
     private final NameChanges names;
@@ -81,12 +81,12 @@ public final class Ledger implements AutoCloseable {
         this.resources = resources;
         this.planner = new Planner(resources);
         this.peers = peers;
-        this.roster = new Roster(root, resources.platform(), peers::self);
+        this.members = new Members(root, resources.platform(), peers::self, peers::greet);
         this.catalog = new Catalog(root, resources);
         this.tables = new OpenTables(
                 resources,
                 catalog,
-                binding -> new OpenTable(root, binding, resources, planner, peers, roster, this::maxTailBytes));
+                binding -> new OpenTable(root, binding, resources, planner, peers, members, this::maxTailBytes));
         this.finder = new TableFinder(root, resources, catalog, tables);
         this.names = new NameChanges(root, resources, catalog, tables, finder);
         this.migration = new Migration(catalog, finder, names, resources.platform());
@@ -108,6 +108,10 @@ public final class Ledger implements AutoCloseable {
 
     public Resources resources() {
         return resources;
+    }
+
+    public Members members() {
+        return members;
     }
 
     /** Plans over the {@link View}s of all tables. */
@@ -200,7 +204,7 @@ public final class Ledger implements AutoCloseable {
     public byte[] slotsAfter(String table, Feed.Question question) {
         OpenTable open = tables.peek(table);
         if (question.isRollCall()) {
-            return RollCall.answer(open == null ? null : open.log(), roster, question);
+            return RollCall.answer(open == null ? null : open.log(), members, question);
         }
         return open == null ? new byte[0] : open.feed().answer(question);
     }
@@ -288,7 +292,8 @@ public final class Ledger implements AutoCloseable {
     public void tidy() {
         migrate();
         checkContact();
-        tendRoster();
+        members.tend();
+        members.greet();
         follow();
         tables.all().forEach(table -> table.maintenance().audit(openCount()));
         watch();
@@ -354,11 +359,6 @@ public final class Ledger implements AutoCloseable {
 
     void checkContact() {
         contact.check();
-    }
-
-    /** Any table's name will do to learn whether a coordinator answers. */
-    void tendRoster() {
-        roster.tend((address, question) -> peers.slotsAfter(address, "any", question, RollCall.PATIENCE).length > 0);
     }
 
     int openCount() {

@@ -93,7 +93,11 @@ public final class Maintenance implements AutoCloseable {
             return false;
         });
         maintenance.loop("roster", Duration.ofMillis(250), () -> {
-            ledger.tendRoster();
+            ledger.members().tend();
+            return false;
+        });
+        maintenance.loop("greet", Duration.ofMillis(130), () -> {
+            ledger.members().greet();
             return false;
         });
         maintenance.loop("ballast", Duration.ofMillis(500), () -> {

@@ -16,13 +16,13 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.indexing.IndexProgress;
 import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.DefinitionSize;
+import dev.ledgerline.core.members.Members;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.IndexReporter;
 import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.RollCall;
-import dev.ledgerline.core.sequence.Roster;
 import dev.ledgerline.core.sequence.StoreProof;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.Identity;
@@ -62,7 +62,7 @@ final class OpenTable {
             Resources resources,
             Planner planner,
             Peers peers,
-            Roster roster,
+            Members members,
             LongSupplier maxTailBytes) {
         this.table = TableLog.open(root, binding, resources);
         if (peers.self().isEmpty()) {
@@ -73,10 +73,10 @@ final class OpenTable {
         this.recovery = new Recovery(table);
         BackgroundJobs jobs = BackgroundJobs.of(table, planner, maxTailBytes);
         this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs));
-        StoreProof proof = new StoreProof(table.storage().store(), roster.process());
+        StoreProof proof = new StoreProof(table.storage().store(), members.id());
         this.router = new Router(table, peers, proof, currentLeader, recovery);
         this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
-        RollCall.attach(table, roster, router::callRoll);
+        RollCall.attach(table, members, router::callRoll);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
         this.earlyLookup = new EarlyLookup(table, keeper::isLocal);
         this.maintenance = new TableMaintenance(

@@ -4,6 +4,8 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.Peers;
+import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.members.Report;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.StoreException;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -147,6 +150,20 @@ final class Network {
             }
 
             @Override
+            public CompletableFuture<Optional<Report>> greet(String address, long asked, long asker) {
+                Function<Ledger, Optional<Report>> answer =
+                        ledger -> ledger.members().answer(asked, asker);
+                Coordinator to = coordinators.get(address);
+                if (!answers(machine, to, ledger -> ledger.members().id() == asked) || world.faults.strikes()) {
+                    return CompletableFuture.completedFuture(Optional.empty());
+                }
+                // Only a stranger's greeting reads the store, and so needs a task.
+                return to.ledger.members().all().stream().anyMatch(member -> member.id() == asker)
+                        ? CompletableFuture.completedFuture(answer.apply(to.ledger))
+                        : send(machine, address, Members.PATIENCE, answer);
+            }
+
+            @Override
             public boolean isAlive(String address) {
                 scheduler.await(world.faults.latency(false), "ping");
                 return answers(machine, coordinators.get(address), Ledger::canRead);
@@ -158,6 +175,19 @@ final class Network {
                 return answers(machine, coordinators.get(address), sequencing(table));
             }
         };
+    }
+
+    /** A call that the caller does not wait for. */
+    private <T> CompletableFuture<T> send(Machine from, String address, Duration patience, Function<Ledger, T> work) {
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        scheduler.spawn(from.tasks, "call", () -> {
+            try {
+                reply.complete(call(from, coordinators.get(address), patience, 1, ledger -> true, work));
+            } catch (PeerUnreachableException e) {
+                reply.completeExceptionally(e);
+            }
+        });
+        return reply;
     }
 
     private static Predicate<Ledger> sequencing(String table) {

@@ -10,6 +10,7 @@ import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.TestResources;
+import dev.ledgerline.core.members.Report;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Pending;
@@ -29,7 +30,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
@@ -264,6 +267,16 @@ final class Cluster implements AutoCloseable {
                 return feedLink.carry(() -> at(peer).slotsAfter(table, question));
             } catch (SimulatedCrash | NoSuchElementException dead) {
                 return new byte[0];
+            }
+        }
+
+        @Override
+        public CompletableFuture<Optional<Report>> greet(String peer, long asked, long asker) {
+            try {
+                return CompletableFuture.completedFuture(
+                        hearsPings ? at(peer).members().answer(asked, asker) : Optional.empty());
+            } catch (SimulatedCrash | NoSuchElementException dead) {
+                return CompletableFuture.failedFuture(dead);
             }
         }
 

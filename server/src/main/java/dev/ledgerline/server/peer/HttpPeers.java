@@ -7,6 +7,9 @@ import dev.ledgerline.api.ServerTiming;
 import dev.ledgerline.core.cluster.PeerRefusalException;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.Peers;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.members.Report;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Trace;
@@ -20,6 +23,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -168,13 +172,30 @@ public final class HttpPeers implements Peers, AutoCloseable {
         }
     }
 
+    @Override
+    public CompletableFuture<Optional<Report>> greet(String address, long asked, long asker) {
+        Request request = authorized(address + MemberRoutes.GREETING + "?asked=" + asked + "&asker=" + asker)
+                .tag(MemberRoutes.GREETING)
+                .timeout(Members.PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        return new CompletableResponseListener(request)
+                .send()
+                .thenApply(reply -> reply.getStatus() == 200
+                        ? Optional.of(
+                                Envelope.MESSAGE.open("the reply of " + address, reply.getContent(), Report.class))
+                        : Optional.empty());
+    }
+
     private Request newRequest(String address, String table, String rest) {
-        start();
-        Request request = http.newRequest(address + PeerRoutes.TABLES + URIUtil.encodePath(table) + rest)
+        return authorized(address + PeerRoutes.TABLES + URIUtil.encodePath(table) + rest)
                 .onResponseSuccess(response -> {
                     pings.replied(address);
                     lastChances.replied(address);
                 });
+    }
+
+    private Request authorized(String url) {
+        start();
+        Request request = http.newRequest(url);
         if (tokens != null) {
             String authorization = "Bearer " + String.join(" ", tokens.own());
             request.headers(headers -> headers.put(HttpHeader.AUTHORIZATION, authorization));
