@@ -44,7 +44,7 @@ That this is one packet was not shown, and with a session token it is not. A cut
 - A marker now decides commits, so deleting one ends its term. A reader that cannot reach the sequencer used to do that after 200 ms. It now accepts a milestone, and waits a second.
 - A successor that dies between the marker and its fence leaves the last slots in doubt. Whoever meets them writes a vacant term after a second. A coordinator that cannot write answers `busy` then.
 - Void slots are still read in formats 1 and 2. One slot of format 3 under their next name ends such a log.
-- A read's proof is the marker alone. A restore by hand can spare that, so reads get the acknowledged versions until the sequencer's next look at its last slot.
+- A read's proof became the marker alone, which a restore by hand can spare. That weakened a promise, and was [taken back](proving-a-read.md).
 
 ## Why not one PUT's time
 

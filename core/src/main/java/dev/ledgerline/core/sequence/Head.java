@@ -40,6 +40,7 @@ public final class Head {
     private final History history;
     private final Leadership leadership;
     private final Marker marker;
+    private final ReadProofs proofs;
     private final Fences fences;
     private final LogCheck check;
     private final Audit audit;
@@ -72,7 +73,9 @@ public final class Head {
         this.leadership = leadership;
         this.check = new LogCheck(storage, log, history);
         this.audit = new Audit(log, history, check);
-        this.marker = new Marker(log, platform);
+        SharedChecks checks = new SharedChecks(platform);
+        this.marker = new Marker(log, checks);
+        this.proofs = new ReadProofs(log, platform, checks, marker, this::peek);
         this.fences = new Fences(log, platform, check, this::lookNow);
         this.reader = new TailReader(storage, log, history, leadership, check, marker, setBack);
         this.watermark = new HighWatermark(
@@ -98,11 +101,12 @@ public final class Head {
         TableState known = peek();
         Entry.Fence term = known.sequencer();
         if (term != null && marker.isInForce(term) && !check.isStopped()) {
-            Marker.Proof proof = marker.beginProof(term);
+            ReadProofs.Proof proof = proofs.begin(term);
             try {
                 long last = leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
                 TableState likely = peek();
                 if (last >= 0 && likely.slot() >= last) {
+                    proof.coverState();
                     Supplier<T> outcome = outcomeOf(work, likely);
                     if (Trace.get(Phase.PROOF, proof::await)) {
                         return outcome.get();
@@ -121,11 +125,13 @@ public final class Head {
     /** Followers serve a directory's slots before their sequencer has confirmed them, so none may be in flight. */
     private boolean isOwnEndInDirectory(TableState known) {
         Sequencer own = leadership.sequencer();
+        Entry.Fence term = known.sequencer();
         return !storage.store().isRemote()
+                && term != null
                 && own != null
                 && own.hasSentNothingAfter(known)
                 && !check.isStopped()
-                && Trace.get(Phase.PROOF, () -> own.isMarked() && log.isStored(known.slot()));
+                && Trace.get(Phase.PROOF, () -> proofs.holdsInTurn(term, known));
     }
 
     private TailReader.@Nullable Word wordAt(TableState known) {
@@ -200,14 +206,6 @@ public final class Head {
      */
     public void audit() {
         audit.run(peek(), true);
-    }
-
-    /** For background work. Reads rest on the marker alone, which a restore by hand can spare. */
-    public void requireOwnLastSlot() {
-        TableState known = peek();
-        if (leads(known)) {
-            check.requireBase(LogCheck.lastOf(known));
-        }
     }
 
     /** Like {@link #audit} for background work, in which a follower leaves the listings to the sequencer. */

@@ -122,11 +122,6 @@ public final class Sequencer {
         return forgetting;
     }
 
-    /** Asks the store whether nobody has set out to end the term, or the table. */
-    boolean isMarked() {
-        return check.isMarked();
-    }
-
     long ordinal() {
         return fence.ordinal();
     }

@@ -80,12 +80,7 @@ final class WriteCheck {
                         check.requireBase(new SlotId(confirmed.number() - 1, null));
                     }
                 },
-                () -> {
-                    // A copy by hand can bring a marker back.
-                    if (log.terms().readFence(term.ordinal() + 1) != null) {
-                        marker.noteGone(term);
-                    }
-                });
+                () -> marker.isOfLastTerm(term));
         check.requireRunning();
         if (log.binding().hasEnded()) {
             throw new TableEndedException(log.binding().name());
@@ -93,7 +88,7 @@ final class WriteCheck {
         return isMarked.get() && !marker.isGone(term);
     }
 
-    boolean isMarked() {
+    private boolean isMarked() {
         if (isCondemned) {
             return check.allOf(() -> marker.exists(term), () -> !log.binding().hasSuccessor());
         }

@@ -116,7 +116,6 @@ final class TableMaintenance {
     void follow() {
         round("following", () -> {
             feed.retry();
-            table.head().requireOwnLastSlot();
             TableState state = table.served(table.head().current());
             // Only the sequencer can publish a way around damage.
             if (state.upkeep().hasDiverged() && hasPeers) {

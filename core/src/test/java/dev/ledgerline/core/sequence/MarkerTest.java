@@ -29,7 +29,7 @@ class MarkerTest {
             Storage.in(Placement.inPlace("t").logFolder(store), resources.resources()),
             Binding.unpublished("t", Placement.inPlace("t")));
 
-    private final Marker marker = new Marker(log, clock);
+    private final Marker marker = new Marker(log, new SharedChecks(clock));
 
     @AfterEach
     void close() {
@@ -39,7 +39,7 @@ class MarkerTest {
     @Test
     void aReadThatBeganBeforeTheProofIsNone() {
         log.markers().create(TERM.term());
-        List<Marker.Proof> later = new ArrayList<>();
+        List<SharedChecks.Proof> later = new ArrayList<>();
         store.at(0, Kind.ANSWER.of("terms/"), () -> {
             log.markers().delete(TERM.term());
             later.add(marker.beginProof(TERM));

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a commit and a read ask of the store, on a quiet table. In a directory every request is made in turn. */
 class StoreRequestsTest {
-    /** Long enough for the read of the marker to be hedged, once. */
+    /** Long enough for each shared check to be hedged, once. */
     private static final Duration ROUND_TRIP = Duration.ofMillis(15);
 
     /** The fake store makes a ranged read of a size and a read, so that counts as the first alone. */
@@ -36,10 +36,10 @@ class StoreRequestsTest {
 
     @ParameterizedTest(name = "at the {0}, remote: {1}, after a pause of {2} s")
     @CsvSource({
-        "sequencer,true,0,2,1",
-        "follower,true,0,2,1",
-        "follower,true,5,2,1",
-        "sequencer,false,0,2,2",
+        "sequencer,true,0,4,1",
+        "follower,true,0,4,1",
+        "follower,true,5,8,1",
+        "sequencer,false,0,4,4",
         "follower,false,0,5,5",
         "follower,false,5,5,5"
     })

@@ -41,7 +41,7 @@ class FeedRacesTest {
     }
 
     @Test
-    void aReadCostsOneRequestAndTheSequencerNothing() {
+    void aReadCostsItsTwoChecksAndTheSequencerNothing() {
         sequencer.append(4);
         List<StoreStep> ofFollower = follower.store.recordSteps();
         List<StoreStep> ofSequencer = sequencer.store.recordSteps();
@@ -296,8 +296,10 @@ class FeedRacesTest {
 
     private static void assertOnlyChecks(List<StoreStep> steps) {
         assertThat(steps).noneMatch(Kind.LIST.of(""));
-        assertThat(steps).filteredOn(Kind.READ.of("")).satisfiesExactly(step -> assertThat(step.name())
-                .contains("terms/"));
+        assertThat(steps)
+                .filteredOn(Kind.READ.of(""))
+                .satisfiesExactly(step -> assertThat(step.name()).contains("terms/"), step -> assertThat(step.name())
+                        .contains("log/"));
     }
 
     private static void denyDeletes(StoreStep step) {

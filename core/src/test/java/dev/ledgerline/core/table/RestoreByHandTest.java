@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
@@ -45,15 +46,54 @@ class RestoreByHandTest {
 
     @ParameterizedTest(name = "remote: {0}")
     @ValueSource(booleans = {false, true})
-    void noCoordinatorServesAnUndoneVersionOnceTheSequencerHasFollowed(boolean remote) {
+    void noCoordinatorServesAnUndoneVersion(boolean remote) {
         Node serving = sequencerOfUndoneCommits(remote, 3);
         Node follower = start("b");
         assertThat(follower.version()).isEqualTo(8);
         putBack(backup);
-        serving.ledger.follow();
 
         assertStopped(follower::version);
         assertStopped(serving::version);
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void norDoesAFollowerThatFirstHearsOfItFromTheSequencer(boolean remote) {
+        Node serving = sequencerOfUndoneCommits(remote, 0);
+        Node follower = start("b");
+        assertThat(follower.version()).isEqualTo(5);
+        assertThat(follower.version()).isEqualTo(5);
+        send(serving, "undone");
+        putBack(backup);
+
+        assertRefused(ErrorCode.CORRUPT, follower::version);
+    }
+
+    @ParameterizedTest(name = "remote: {0}, the table was dropped: {1}")
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aMarkerThatIsCopiedBackGetsItsSequencerNoRead(boolean remote, boolean isDropped) {
+        Node deposed = sequencerOfUndoneCommits(remote, 0);
+        Table table = deposed.table();
+        assertThat(table.log().current().version()).isEqualTo(5);
+        cluster.clock.advance(Duration.ofSeconds(remote ? 1 : 0));
+        Node successor = start("b");
+        TableFixture.takeOver(successor.table());
+        send(successor, "later");
+        if (isDropped) {
+            successor.table().drop();
+            cluster.store
+                    .objects()
+                    .delete(lackingIn(backup).stream()
+                            .filter(name -> !name.startsWith("_catalog/"))
+                            .toList());
+        }
+        backup.names().forEach(name -> cluster.store.objects().create(name, ByteBuffer.wrap(backup.read(name))));
+
+        if (isDropped) {
+            assertThatThrownBy(() -> table.log().current()).isInstanceOf(TableEndedException.class);
+        } else {
+            assertThat(table.log().current().version()).isEqualTo(6);
+        }
     }
 
     @ParameterizedTest(name = "remote: {0}")
@@ -87,7 +127,6 @@ class RestoreByHandTest {
         Node serving = sequencerOfUndoneCommits(remote, 3);
         MemoryStore whole = cluster.store.durableObjects();
         putBack(backup);
-        serving.ledger.follow();
         assertStopped(serving::version);
 
         whole.names().forEach(name -> cluster.store.objects().create(name, ByteBuffer.wrap(whole.read(name))));

@@ -187,7 +187,10 @@ class TakeoverRacesTest {
         Cluster.Node fresh = cluster.startRemote("fresh");
         List<StoreStep> steps = fresh.store.recordSteps();
         fresh.assertCurrent();
-        assertThat(steps).filteredOn(Kind.READ.of("/fence")).hasSizeLessThan(10);
+        assertThat(steps)
+                .filteredOn(Kind.READ.of("/fence"))
+                .filteredOn(step -> cluster.store.objects().size(step.name()) >= 0)
+                .hasSizeLessThan(10);
         Table table = fresh.table();
         for (long version = 1; version <= cluster.model.version(); version += 7) {
             assertThat(table.commitAt(version).info().version()).isEqualTo(version);

@@ -1,0 +1,190 @@
+package dev.ledgerline.core.sequence;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Platform;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
+
+/**
+ * Small questions to the store about a term, which many requests ask. The reads of a question overlap, and each serves
+ * every proof that wanted it before it began. So one slow read holds up nobody, and their number does not grow with the
+ * load. Thread-safe.
+ */
+final class SharedChecks {
+    private static final int MAX_READS_IN_FLIGHT = 8;
+
+    /** A new read begins after this share of the usual time of one. */
+    private static final int READS_PER_ROUND_TRIP = 3;
+
+    private static final long LEAST_SPACING_NANOS = 2_000_000;
+
+    /** The same while every proof has a read under way. On a near store, more would only add to its load. */
+    private static final long LEAST_HEDGE_NANOS = 8_000_000;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private final Platform platform;
+
+    SharedChecks(Platform platform) {
+        this.platform = platform;
+    }
+
+    /** @param question makes one request */
+    Check newCheck(Predicate<Entry.Fence> question) {
+        return new Check(question);
+    }
+
+    Proof newProof(Entry.Fence term) {
+        return new Proof(term);
+    }
+
+    /** One request's wait to see some checks hold. For one thread. */
+    final class Proof {
+        private final Entry.Fence term;
+        private final List<Check> checks = new ArrayList<>();
+        private final Semaphore settled = new Semaphore(0);
+
+        // Guarded by the enclosing instance.
+        private int unanswered;
+        private boolean hasFailed;
+
+        private Proof(Entry.Fence term) {
+            this.term = term;
+        }
+
+        /** Only a read that begins from now on will do. */
+        Proof require(Check check) {
+            checks.add(check);
+            synchronized (SharedChecks.this) {
+                check.readsBefore.put(this, check.reads);
+                unanswered++;
+            }
+            check.readIfDue(this);
+            return this;
+        }
+
+        /** Whether each check held at some moment after it was required. False if the store does not tell. */
+        boolean await() {
+            long deadline = platform.nanoTime() + PATIENCE.toNanos();
+            while (isOpen()
+                    && platform.nanoTime() - deadline <= 0
+                    && !Thread.currentThread().isInterrupted()) {
+                Duration untilDue = readWhatIsDue();
+                if (isOpen()) {
+                    platform.acquire(settled, untilDue);
+                }
+            }
+            synchronized (SharedChecks.this) {
+                cancel();
+                return unanswered == 0 && !hasFailed;
+            }
+        }
+
+        void cancel() {
+            synchronized (SharedChecks.this) {
+                checks.forEach(check -> check.readsBefore.remove(this));
+            }
+        }
+
+        private boolean isOpen() {
+            synchronized (SharedChecks.this) {
+                return unanswered > 0 && !hasFailed;
+            }
+        }
+
+        private Duration readWhatIsDue() {
+            long leftNanos = PATIENCE.toNanos();
+            for (Check check : checks) {
+                leftNanos = Math.min(leftNanos, check.readIfDue(this));
+            }
+            return Duration.ofNanos(leftNanos);
+        }
+
+        private void note(boolean held) {
+            unanswered--;
+            hasFailed |= !held;
+            if (!isOpen()) {
+                settled.release();
+            }
+        }
+    }
+
+    /** One question. Its fields are guarded by the enclosing instance. */
+    final class Check {
+        private final Predicate<Entry.Fence> question;
+
+        /** For each proof that waits, how many reads began too early. */
+        private final Map<Proof, Long> readsBefore = new LinkedHashMap<>();
+
+        private long reads;
+        private int inFlight;
+        private long startedNanos;
+        private long usualNanos;
+
+        private Check(Predicate<Entry.Fence> question) {
+            this.question = question;
+        }
+
+        /** Returns the nanoseconds until the next is due. */
+        private long readIfDue(Proof proof) {
+            long number;
+            long spacingNanos;
+            synchronized (SharedChecks.this) {
+                Long before = readsBefore.get(proof);
+                if (before == null) {
+                    return Long.MAX_VALUE;
+                }
+                spacingNanos = Math.max(
+                        reads > before ? LEAST_HEDGE_NANOS : LEAST_SPACING_NANOS, usualNanos / READS_PER_ROUND_TRIP);
+                long leftNanos = startedNanos + spacingNanos - platform.nanoTime();
+                if (inFlight >= MAX_READS_IN_FLIGHT) {
+                    return spacingNanos;
+                } else if (inFlight > 0 && leftNanos > 0) {
+                    return leftNanos;
+                }
+                number = ++reads;
+                inFlight++;
+                startedNanos = platform.nanoTime();
+            }
+            platform.start(() -> read(proof.term, number));
+            return spacingNanos;
+        }
+
+        private void read(Entry.Fence term, long number) {
+            long startNanos = platform.nanoTime();
+            boolean held = false;
+            try {
+                held = IoClass.LOG.call(() -> question.test(term));
+            } catch (LedgerlineException e) {
+                // Those who waited ask for themselves, and report the store's trouble if it lasts.
+            } finally {
+                settle(term, number, held, platform.nanoTime() - startNanos);
+            }
+        }
+
+        private void settle(Entry.Fence term, long number, boolean held, long tookNanos) {
+            synchronized (SharedChecks.this) {
+                inFlight--;
+                // A stall must not space the reads that are there to get around it.
+                usualNanos = usualNanos == 0
+                        ? tookNanos
+                        : usualNanos + (Math.min(tookNanos, 2 * usualNanos) - usualNanos) / 16;
+                readsBefore.entrySet().removeIf(waiting -> {
+                    boolean isServed =
+                            waiting.getValue() < number && waiting.getKey().term.equals(term);
+                    if (isServed) {
+                        waiting.getKey().note(held);
+                    }
+                    return isServed;
+                });
+            }
+        }
+    }
+}
