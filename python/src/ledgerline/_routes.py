@@ -24,6 +24,10 @@ class TableRoutes:
     def describe(self, version: int | None = None) -> dict[str, Any]:
         return dict(self.send(Request("GET", target("", version=version), is_whole=is_json)).json())
 
+    def position(self) -> str | None:
+        with self._lock:
+            return self._seen.get("Ledgerline-Position")
+
     def send(self, request: Request) -> Reply:
         with self._lock:
             headers = self._seen | request.headers

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint tells this batch from another of the same {@code epoch}. With it, only a repeat of the app's last
  *     batch is skipped, and any other epoch at or below the last is a conflict
  * @param refuseRemoved whether adding a path that was removed, and that vacuum has not yet deleted, is a conflict
+ * @param storedAfter a position that the writer had before it stored any of the added files. Vacuum cannot have taken
+ *     them before that, so the sequencer need not look for them
  */
 public record CommitOptions(
         @Nullable Long version,
@@ -27,10 +29,11 @@ public record CommitOptions(
         @Nullable String app,
         @Nullable Long epoch,
         @Nullable String fingerprint,
-        boolean refuseRemoved) {
+        boolean refuseRemoved,
+        @Nullable Position storedAfter) {
 
     public static final CommitOptions NONE =
-            new CommitOptions(null, null, null, null, false, null, null, null, null, null, false);
+            new CommitOptions(null, null, null, null, false, null, null, null, null, null, false, null);
 
     public CommitOptions withVersion(long version) {
         return new CommitOptions(
@@ -44,7 +47,8 @@ public record CommitOptions(
                 app,
                 epoch,
                 fingerprint,
-                refuseRemoved);
+                refuseRemoved,
+                storedAfter);
     }
 
     public CommitOptions withIdempotencyKey(@Nullable String idempotencyKey) {
@@ -59,7 +63,8 @@ public record CommitOptions(
                 app,
                 epoch,
                 fingerprint,
-                refuseRemoved);
+                refuseRemoved,
+                storedAfter);
     }
 
     public CommitOptions withReadVersion(long readVersion) {
@@ -74,7 +79,8 @@ public record CommitOptions(
                 app,
                 epoch,
                 fingerprint,
-                refuseRemoved);
+                refuseRemoved,
+                storedAfter);
     }
 
     public CommitOptions withWhere(@Nullable String where) {
@@ -89,7 +95,8 @@ public record CommitOptions(
                 app,
                 epoch,
                 fingerprint,
-                refuseRemoved);
+                refuseRemoved,
+                storedAfter);
     }
 
     public CommitOptions withSerializable(boolean serializable) {
@@ -104,7 +111,8 @@ public record CommitOptions(
                 app,
                 epoch,
                 fingerprint,
-                refuseRemoved);
+                refuseRemoved,
+                storedAfter);
     }
 
     public CommitOptions withOperation(@Nullable String operation) {
@@ -119,7 +127,8 @@ public record CommitOptions(
                 app,
                 epoch,
                 fingerprint,
-                refuseRemoved);
+                refuseRemoved,
+                storedAfter);
     }
 
     public CommitOptions withAuthor(@Nullable String author) {
@@ -134,7 +143,8 @@ public record CommitOptions(
                 app,
                 epoch,
                 fingerprint,
-                refuseRemoved);
+                refuseRemoved,
+                storedAfter);
     }
 
     public CommitOptions withEpoch(String app, long epoch) {
@@ -149,7 +159,8 @@ public record CommitOptions(
                 app,
                 epoch,
                 fingerprint,
-                refuseRemoved);
+                refuseRemoved,
+                storedAfter);
     }
 
     public CommitOptions withFingerprint(@Nullable String fingerprint) {
@@ -164,7 +175,8 @@ public record CommitOptions(
                 app,
                 epoch,
                 fingerprint,
-                refuseRemoved);
+                refuseRemoved,
+                storedAfter);
     }
 
     public CommitOptions withRefuseRemoved(boolean refuseRemoved) {
@@ -179,6 +191,23 @@ public record CommitOptions(
                 app,
                 epoch,
                 fingerprint,
-                refuseRemoved);
+                refuseRemoved,
+                storedAfter);
+    }
+
+    public CommitOptions withStoredAfter(@Nullable Position storedAfter) {
+        return new CommitOptions(
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                fingerprint,
+                refuseRemoved,
+                storedAfter);
     }
 }

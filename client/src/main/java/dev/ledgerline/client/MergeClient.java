@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.client.transport.Request;
 import java.util.List;
@@ -59,8 +60,15 @@ public final class MergeClient {
 
     /** Commits all results as one version, and returns it. A repeat returns the same one while keys are kept. */
     public long commit() {
+        return commit(null);
+    }
+
+    /** The same, stating a {@linkplain TableClient#position position} from before any result's files were stored */
+    public long commit(@Nullable Position storedAfter) {
         try {
-            return routes.version(routes.write("POST", route + "/commit").lengthy());
+            return routes.version(routes.write("POST", route + "/commit")
+                    .query("storedAfter", storedAfter)
+                    .lengthy());
         } catch (Refusal refusal) {
             if (refusal.code() != ErrorCode.NOT_FOUND || !refusal.followsLostReply()) {
                 throw refusal;

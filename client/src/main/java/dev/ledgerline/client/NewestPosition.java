@@ -29,6 +29,12 @@ final class NewestPosition {
                 : request.with(Position.HEADER, heard.position().toString());
     }
 
+    @Nullable
+    Position last() {
+        Heard heard = last;
+        return heard == null ? null : heard.position();
+    }
+
     synchronized void note(Response reply) {
         Heard before = last;
         Position stated = Position.parse(reply.header(Position.HEADER));

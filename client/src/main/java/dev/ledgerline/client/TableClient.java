@@ -14,6 +14,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.api.RecoveryInfo;
 import dev.ledgerline.api.RecoveryRequest;
 import dev.ledgerline.api.Split;
@@ -93,6 +94,17 @@ public final class TableClient {
         });
     }
 
+    /**
+     * A recent position of the table's log. Take it before you store new files, and state it in their commit as
+     * {@link CommitOptions#storedAfter}. It asks a coordinator only if this client has not heard of the table lately.
+     */
+    public @Nullable Position position() {
+        if (!routes.position().isFresh()) {
+            describe();
+        }
+        return routes.position().last();
+    }
+
     /** Commits at the next free version, exactly once, and returns that version. */
     public long commit(Actions actions) {
         return commit(actions, CommitOptions.NONE);
@@ -124,7 +136,8 @@ public final class TableClient {
                 .query("app", options.app())
                 .query("epoch", options.epoch())
                 .query("fingerprint", options.fingerprint())
-                .query("refuseRemoved", options.refuseRemoved() ? true : null);
+                .query("refuseRemoved", options.refuseRemoved() ? true : null)
+                .query("storedAfter", options.storedAfter());
     }
 
     /** Streams the files that {@code request} cannot rule out. The caller closes the plan. */

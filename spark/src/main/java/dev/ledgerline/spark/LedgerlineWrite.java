@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.core.vacuum.WrittenFolder;
 import java.util.Objects;
 import java.util.function.Function;
@@ -118,6 +119,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
         private volatile @Nullable Long triedEpoch;
 
         private volatile @Nullable WrittenFolder folder;
+        private volatile @Nullable Position start;
 
         Job(Supplier<Effect> effect) {
             this.effect = effect;
@@ -130,7 +132,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
 
         @Override
         public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo tasks) {
-            folder = new TableStore(table.ref()).asItIs();
+            beginWriting();
             return TaskWriters.of(table, info.options());
         }
 
@@ -143,15 +145,21 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
                 throw LedgerlineException.badRequest(
                         "Continuous processing cannot append each row exactly once. Use a trigger with micro-batches.");
             }
-            folder = new TableStore(table.ref()).asItIs();
+            beginWriting();
             return StreamWriters.of(table, info);
+        }
+
+        private void beginWriting() {
+            folder = new TableStore(table.ref()).asItIs();
+            start = table.ref().client().position();
         }
 
         @Override
         public void commit(WriterCommitMessage[] results) {
             Effect decided = effect.get();
             triedEpoch = 0L;
-            if (new Commit(table.ref(), decided, Handle.among(results), folder).apply(CommitOptions.NONE)) {
+            if (new Commit(table.ref(), decided, Handle.among(results), folder)
+                    .apply(CommitOptions.NONE.withStoredAfter(start))) {
                 table.markWritten();
             }
         }
@@ -160,7 +168,8 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
         public void commit(long epoch, WriterCommitMessage[] results) {
             MicroBatch batch = MicroBatch.of(info.queryId(), epoch);
             triedEpoch = epoch;
-            if (!new Commit(table.ref(), effect.get(), Handle.among(results), folder).apply(batch.options())) {
+            if (!new Commit(table.ref(), effect.get(), Handle.among(results), folder)
+                    .apply(batch.options().withStoredAfter(start))) {
                 batch.requireInOrder(table.ref());
             }
         }

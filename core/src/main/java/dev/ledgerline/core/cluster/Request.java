@@ -3,6 +3,7 @@ package dev.ledgerline.core.cluster;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.KeyProgress;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.commit.CommitRequest;
@@ -146,10 +147,10 @@ public sealed interface Request {
         }
     }
 
-    record CommitMerge(RunId id) implements Request {
+    record CommitMerge(RunId id, @Nullable Position storedAfter) implements Request {
         @Override
         public Answer answer(Leader leader) {
-            return Answer.of(leader.merges().commit(id));
+            return Answer.of(leader.merges().commit(id, storedAfter));
         }
     }
 

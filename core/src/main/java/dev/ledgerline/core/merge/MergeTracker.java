@@ -6,6 +6,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Committer;
 import dev.ledgerline.core.commit.KeySearch;
@@ -137,10 +138,10 @@ public final class MergeTracker {
         });
     }
 
-    public long commit(RunId id) {
+    public long commit(RunId id, @Nullable Position storedAfter) {
         TableState state = stateFor(id);
         Optional<Entry.MergeOpened> open = state.merge(id);
-        return open.isPresent() ? watch(open.get()).commit() : requireCommitted(state, id);
+        return open.isPresent() ? watch(open.get()).commit(storedAfter) : requireCommitted(state, id);
     }
 
     /** A task of the oldest merge that has one for a worker. */
@@ -302,7 +303,7 @@ public final class MergeTracker {
             return results;
         }
 
-        long commit() {
+        long commit(@Nullable Position storedAfter) {
             LockWaits.await(checking, "checking or committing this merge");
             return whileChecking(() -> {
                 TableState state = table.current();
@@ -313,6 +314,7 @@ public final class MergeTracker {
                 MergeRequest request = objects.plan().request();
                 CommitOptions options = CommitOptions.NONE
                         .withReadVersion(merge.readVersion())
+                        .withStoredAfter(storedAfter)
                         .withOperation(request.operation())
                         .withAuthor(request.author());
                 CommitRequest commit = CommitRequest.ofMerge(state.id(), whole.change(), options, merge.id());

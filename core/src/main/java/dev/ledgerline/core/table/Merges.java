@@ -1,9 +1,11 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.core.cluster.AgeCheck;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
@@ -210,8 +212,13 @@ public final class Merges {
 
     /** Commits all results as one version. A repeat gives the same version. */
     public long commit(String id) {
+        return commit(id, null);
+    }
+
+    /** The same, stating {@link CommitOptions#storedAfter} for the files of all results */
+    public long commit(String id, @Nullable Position storedAfter) {
         table.current();
-        return router.begin(new Request.CommitMerge(parse(id)), AgeCheck.NONE, table.pin())
+        return router.begin(new Request.CommitMerge(parse(id), storedAfter), AgeCheck.NONE, table.pin())
                 .finish()
                 .number();
     }

@@ -65,9 +65,10 @@ public final class Append {
                     || !info.partitionBy().equals(definition.partitionBy())) {
                 return copy(files); // The new table has been altered or replaced already.
             }
+            CommitOptions commit = options.commit().withStoredAfter(table.position());
             NewFiles stored = new NewFiles(new TableFolder(info.location()), info.id(), written);
             List<DataFile> entries = stored.entries();
-            CommitResult result = commitOrDiscard(info, stored);
+            CommitResult result = commitOrDiscard(info, stored, commit);
             long version = result.version();
             if (result.skipped()) {
                 if (!result.followsLostReply()) {
@@ -179,9 +180,9 @@ public final class Append {
                 .toList();
     }
 
-    private CommitResult commitOrDiscard(TableInfo info, NewFiles stored) {
+    private CommitResult commitOrDiscard(TableInfo info, NewFiles stored, CommitOptions commit) {
         try {
-            return commit(info, stored.entries(), stored::guard, options.commit());
+            return commit(info, stored.entries(), stored::guard, commit);
         } catch (LedgerlineException e) {
             stored.discardIfRefused(e);
             throw e;

@@ -8,6 +8,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
@@ -29,6 +30,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,10 @@ final class MergeDriver {
 
     private final LedgerlineClient client;
     private final TableClient table;
+
+    /** From before any merge of this driver was opened, and so before its tasks stored a file. */
+    private final @Nullable Position start;
+
     private final RewriteOptions options;
     private final String tableId;
     private final FutureTask<Store> opening;
@@ -58,6 +64,7 @@ final class MergeDriver {
         this.table = table;
         this.options = options;
         tableId = info.id();
+        start = table.position();
         // An S3 client takes half a second to load, in which the caller can read its source.
         opening = new FutureTask<>(() -> new TableFolder(info.location()).store());
         Platform.system().startAtOnce(opening);
@@ -170,7 +177,7 @@ final class MergeDriver {
             Task.Counts total = addUp(staging, opened.tasks());
             boolean changes = total.matchedRows() + total.insertedRows() > 0;
             return new RewriteReport(
-                    changes ? merge.commit() : read.version(),
+                    changes ? merge.commit(start) : read.version(),
                     opened.files(),
                     total.rewrittenFiles(),
                     total.matchedRows(),

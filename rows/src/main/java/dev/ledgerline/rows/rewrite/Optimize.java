@@ -56,7 +56,11 @@ public final class Optimize {
         table = named.withId(read.id());
         version = read.version();
         // It depends on no rows but those of the files that it removes.
-        commit = CommitOptions.NONE.withWhere("FALSE").withOperation("optimize").withAuthor(author);
+        commit = CommitOptions.NONE
+                .withWhere("FALSE")
+                .withOperation("optimize")
+                .withAuthor(author)
+                .withStoredAfter(table.position());
         folder = new TableFolder(read.location());
         planned = new PlannedFiles(table);
         taken = new TakenFiles(table, version);

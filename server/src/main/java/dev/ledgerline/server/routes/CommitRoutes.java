@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits and restores. */
 record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private static final String OPTIONS =
-            "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved";
+            "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved&storedAfter";
 
     record RestoreRequest(@Nullable Long version) {}
 
@@ -104,7 +104,8 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 query.optionalText("app"),
                 query.optionalNumber("epoch"),
                 query.optionalText("fingerprint"),
-                query.flag("refuseRemoved"));
+                query.flag("refuseRemoved"),
+                Tables.storedAfter(exchange));
     }
 
     static @Nullable String keyOf(Exchange exchange) {

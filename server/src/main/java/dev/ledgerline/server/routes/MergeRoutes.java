@@ -2,6 +2,7 @@ package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.core.merge.MergePlan;
 import dev.ledgerline.core.table.Merges;
 import dev.ledgerline.core.table.Table;
@@ -30,7 +31,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 Route.of("listMerges", "GET " + MERGES, Role.READ, this::list),
                 Route.of("describeMerge", "GET " + MERGE, Role.READ, this::describe),
                 Route.of("abandonMerge", "DELETE " + MERGE, Role.WRITE, this::abandon),
-                Route.of("commitMerge", "POST " + MERGE + "/commit", Role.WRITE, this::commit),
+                Route.of("commitMerge", "POST " + MERGE + "/commit?storedAfter", Role.WRITE, this::commit),
                 Route.of("readTask", "GET " + TASK + "?stats&statsColumns", Role.READ, this::readTask),
                 Route.of("putResult", "PUT " + TASK + "/result", Role.WRITE, this::putResult),
                 Route.of("renewLease", "POST " + TASK + "/lease", Role.WRITE, this::renewLease),
@@ -71,9 +72,10 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     }
 
     private void commit(Exchange exchange) {
+        Position storedAfter = Tables.storedAfter(exchange);
         exchange.runIn(
                 lanes.heavy(),
-                () -> Tables.sendVersion(exchange, 200, merges(exchange).commit(id(exchange))));
+                () -> Tables.sendVersion(exchange, 200, merges(exchange).commit(id(exchange), storedAfter)));
     }
 
     /** Hundreds of workers ask at the same moment, and analysts must not queue behind them. */

@@ -27,7 +27,8 @@ public record Tables(Ledger ledger, Resources resources) {
 
     Table open(Exchange exchange, @Nullable String id) {
         admit(ledger, exchange, exchange.table());
-        Table table = identified(exchange, ledger.table(exchange.table(), id)).forRequestAfter(positionOf(exchange));
+        Table table = identified(exchange, ledger.table(exchange.table(), id))
+                .forRequestAfter(position(Position.HEADER, exchange.header(Position.HEADER)));
         boolean isDatedByTime = exchange.header(Position.HEADER) == null
                 || exchange.header(TimeHeaders.SENT) != null
                 || exchange.header(TimeHeaders.AGE) != null;
@@ -36,12 +37,14 @@ public record Tables(Ledger ledger, Resources resources) {
                 : table;
     }
 
-    private static @Nullable Position positionOf(Exchange exchange) {
-        String text = exchange.header(Position.HEADER);
+    static @Nullable Position storedAfter(Exchange exchange) {
+        return position("storedAfter", exchange.query().optionalText("storedAfter"));
+    }
+
+    private static @Nullable Position position(String name, @Nullable String text) {
         Position position = Position.parse(text);
         if (text != null && position == null) {
-            throw LedgerlineException.badRequest(
-                    Position.HEADER + " must be copied whole from a reply about this table.");
+            throw LedgerlineException.badRequest(name + " must be copied whole from a reply about this table.");
         }
         return position;
     }

@@ -72,7 +72,7 @@ final class Merges {
                 session.write(
                         RequestClass.MERGE_COMMIT, index, session.nowMicros(), session.table(), table -> table.merge(
                                         merge.id())
-                                .commit());
+                                .commit(session.storedAfter()));
             }
         });
     }

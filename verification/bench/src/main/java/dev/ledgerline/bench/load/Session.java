@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.history.History;
@@ -57,6 +58,7 @@ public final class Session implements AutoCloseable {
     private final String logLocation;
     private final LedgerlineClient client;
     private final TableClient table;
+    private final @Nullable Position start;
     private final History.Header header;
     private final Shipments model;
     private final Workload workload;
@@ -86,6 +88,7 @@ public final class Session implements AutoCloseable {
         this.table = client.table(tableName);
         try {
             TableInfo info = table.describe();
+            this.start = table.position();
             TableSpec spec = TableSpec.of(info.definition());
             this.header = new History.Header(spec, settings, info.version(), earlier);
             this.model = new Shipments(spec);
@@ -106,6 +109,12 @@ public final class Session implements AutoCloseable {
         return Attempts.listenTo(LedgerlineClient.builder(coordinators))
                 .retryFor(retryFor)
                 .connect();
+    }
+
+    /** The position from before the session's first file. */
+    @Nullable
+    Position storedAfter() {
+        return start;
     }
 
     public TableClient table() {
@@ -222,7 +231,9 @@ public final class Session implements AutoCloseable {
     }
 
     public Observation commit(TableClient writer, long commit, Actions actions, long dueMicros) {
-        CommitOptions keyed = CommitOptions.NONE.withIdempotencyKey("bench-" + header.baseVersion() + "-" + commit);
+        CommitOptions keyed = CommitOptions.NONE
+                .withIdempotencyKey("bench-" + header.baseVersion() + "-" + commit)
+                .withStoredAfter(start);
         Observation outcome = write(RequestClass.COMMIT, commit, dueMicros, writer, to -> to.commit(actions, keyed));
         newestCommit.accumulateAndGet(commit, Math::max);
         return outcome;
