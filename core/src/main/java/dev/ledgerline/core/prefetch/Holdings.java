@@ -33,6 +33,7 @@ final class Holdings {
     private final Map<Wanted, Attempt> attempts = new ConcurrentHashMap<>();
     private final Set<RunId> withEntries = ConcurrentHashMap.newKeySet();
     private volatile List<Wanted> wanted = List.of();
+    private volatile boolean hasCaughtUp;
 
     Holdings(Platform platform) {
         this.platform = platform;
@@ -90,6 +91,16 @@ final class Holdings {
         return wanted.stream()
                 .filter(each -> each.run().id().equals(run) && each.need() != Wanted.Need.KEYS)
                 .allMatch(attempts::containsKey);
+    }
+
+    /** Whether there has been a moment at which all but the keys had been tried. */
+    boolean hasCaughtUp() {
+        return hasCaughtUp;
+    }
+
+    void noteProgress() {
+        hasCaughtUp = hasCaughtUp
+                || wanted.stream().allMatch(each -> each.need() == Wanted.Need.KEYS || attempts.containsKey(each));
     }
 
     Stream<Wanted> lacking() {

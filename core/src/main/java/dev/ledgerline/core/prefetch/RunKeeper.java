@@ -97,6 +97,9 @@ public final class RunKeeper {
                     case LARGE -> hold(lane, large, runsOfSize(Compactor.Size.LARGE, large, state));
                     case RESULTS -> hold(lane, results, resultsOfMerges(state));
                 };
+        if (state.exists()) {
+            holdings.noteProgress();
+        }
         if (indexes.hasSuspects()) {
             holdings.makeDue(this::isSuspect);
         }
@@ -142,6 +145,11 @@ public final class RunKeeper {
 
     private static boolean isSmall(Wanted wanted) {
         return wanted.need() == Need.HEAD || (wanted.need() != Need.INDEX && Runs.isSmall(wanted.run()));
+    }
+
+    /** Whether the first filling is over, also if some things found no room. For any thread. */
+    public boolean isFilled() {
+        return small.hasCaughtUp() && large.hasCaughtUp();
     }
 
     /** Whether a live run's paths and filters have been fetched. For any thread. */
