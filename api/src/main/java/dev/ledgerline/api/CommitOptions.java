@@ -1,5 +1,6 @@
 package dev.ledgerline.api;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param refuseRemoved whether adding a path that was removed, and that vacuum has not yet deleted, is a conflict
  * @param storedAfter a position that the writer had before it stored any of the added files. Vacuum cannot have taken
  *     them before that, so the sequencer need not look for them
+ * @param besideMerges for a packer: the ids of the open merges that it knows to have planned none of its files. Any other
+ *     open merge, and any hold, is then a conflict. Null heeds neither
  */
 public record CommitOptions(
         @Nullable Long version,
@@ -30,10 +33,11 @@ public record CommitOptions(
         @Nullable Long epoch,
         @Nullable String fingerprint,
         boolean refuseRemoved,
-        @Nullable Position storedAfter) {
+        @Nullable Position storedAfter,
+        @Nullable List<String> besideMerges) {
 
     public static final CommitOptions NONE =
-            new CommitOptions(null, null, null, null, false, null, null, null, null, null, false, null);
+            new CommitOptions(null, null, null, null, false, null, null, null, null, null, false, null, null);
 
     public CommitOptions withVersion(long version) {
         return new CommitOptions(
@@ -48,7 +52,8 @@ public record CommitOptions(
                 epoch,
                 fingerprint,
                 refuseRemoved,
-                storedAfter);
+                storedAfter,
+                besideMerges);
     }
 
     public CommitOptions withIdempotencyKey(@Nullable String idempotencyKey) {
@@ -64,7 +69,8 @@ public record CommitOptions(
                 epoch,
                 fingerprint,
                 refuseRemoved,
-                storedAfter);
+                storedAfter,
+                besideMerges);
     }
 
     public CommitOptions withReadVersion(long readVersion) {
@@ -80,7 +86,8 @@ public record CommitOptions(
                 epoch,
                 fingerprint,
                 refuseRemoved,
-                storedAfter);
+                storedAfter,
+                besideMerges);
     }
 
     public CommitOptions withWhere(@Nullable String where) {
@@ -96,7 +103,8 @@ public record CommitOptions(
                 epoch,
                 fingerprint,
                 refuseRemoved,
-                storedAfter);
+                storedAfter,
+                besideMerges);
     }
 
     public CommitOptions withSerializable(boolean serializable) {
@@ -112,7 +120,8 @@ public record CommitOptions(
                 epoch,
                 fingerprint,
                 refuseRemoved,
-                storedAfter);
+                storedAfter,
+                besideMerges);
     }
 
     public CommitOptions withOperation(@Nullable String operation) {
@@ -128,7 +137,8 @@ public record CommitOptions(
                 epoch,
                 fingerprint,
                 refuseRemoved,
-                storedAfter);
+                storedAfter,
+                besideMerges);
     }
 
     public CommitOptions withAuthor(@Nullable String author) {
@@ -144,7 +154,8 @@ public record CommitOptions(
                 epoch,
                 fingerprint,
                 refuseRemoved,
-                storedAfter);
+                storedAfter,
+                besideMerges);
     }
 
     public CommitOptions withEpoch(String app, long epoch) {
@@ -160,7 +171,8 @@ public record CommitOptions(
                 epoch,
                 fingerprint,
                 refuseRemoved,
-                storedAfter);
+                storedAfter,
+                besideMerges);
     }
 
     public CommitOptions withFingerprint(@Nullable String fingerprint) {
@@ -176,7 +188,25 @@ public record CommitOptions(
                 epoch,
                 fingerprint,
                 refuseRemoved,
-                storedAfter);
+                storedAfter,
+                besideMerges);
+    }
+
+    public CommitOptions withBesideMerges(List<String> besideMerges) {
+        return new CommitOptions(
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                fingerprint,
+                refuseRemoved,
+                storedAfter,
+                besideMerges);
     }
 
     public CommitOptions withRefuseRemoved(boolean refuseRemoved) {
@@ -192,7 +222,8 @@ public record CommitOptions(
                 epoch,
                 fingerprint,
                 refuseRemoved,
-                storedAfter);
+                storedAfter,
+                besideMerges);
     }
 
     public CommitOptions withStoredAfter(@Nullable Position storedAfter) {
@@ -208,6 +239,7 @@ public record CommitOptions(
                 epoch,
                 fingerprint,
                 refuseRemoved,
-                storedAfter);
+                storedAfter,
+                besideMerges);
     }
 }

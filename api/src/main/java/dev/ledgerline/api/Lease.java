@@ -24,6 +24,7 @@ public record Lease(
     public static final String MERGE = "merge";
     public static final String COMPACTION = "compaction";
     public static final String KEYS = "keys";
+    public static final String PACKING = "packing";
     public static final Duration DURATION = Duration.ofSeconds(10);
 
     public Lease {

@@ -1,6 +1,7 @@
 package dev.ledgerline.cli;
 
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.JobHandler;
 import dev.ledgerline.core.compaction.CompactionJob;
 import dev.ledgerline.core.run.RunRef;
@@ -14,7 +15,8 @@ public final class CompactionHandler extends JobHandler<CompactionJob.Input, Run
     }
 
     @Override
-    protected RunRef perform(CompactionJob.Input input, long bornSlot, Storage storage, TableInfo table) {
+    protected RunRef perform(
+            CompactionJob.Input input, long bornSlot, Storage storage, TableInfo table, TableClient client) {
         return CompactionJob.perform(input, bornSlot, storage, Cores.Priority.BULK);
     }
 }

@@ -1,6 +1,7 @@
 package dev.ledgerline.cli;
 
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.JobHandler;
 import dev.ledgerline.core.fill.FillJob;
 import dev.ledgerline.core.snapshot.Storage;
@@ -13,7 +14,8 @@ public final class FillHandler extends JobHandler<FillJob.Input, FillJob.Result>
     }
 
     @Override
-    protected FillJob.Result perform(FillJob.Input input, long bornSlot, Storage storage, TableInfo table) {
+    protected FillJob.Result perform(
+            FillJob.Input input, long bornSlot, Storage storage, TableInfo table, TableClient client) {
         return FillJob.perform(
                 input, bornSlot, storage, new StoredKeys(input.definition(), table.location(), storage.resources()));
     }

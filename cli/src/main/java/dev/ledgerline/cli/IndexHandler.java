@@ -1,6 +1,7 @@
 package dev.ledgerline.cli;
 
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.JobHandler;
 import dev.ledgerline.core.indexing.IndexJob;
 import dev.ledgerline.core.snapshot.Storage;
@@ -12,7 +13,8 @@ public final class IndexHandler extends JobHandler<IndexJob, IndexJob.Built> {
     }
 
     @Override
-    protected IndexJob.Built perform(IndexJob job, long bornSlot, Storage storage, TableInfo table) {
+    protected IndexJob.Built perform(
+            IndexJob job, long bornSlot, Storage storage, TableInfo table, TableClient client) {
         return job.perform(storage, table.definition());
     }
 }

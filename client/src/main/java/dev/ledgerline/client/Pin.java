@@ -2,33 +2,30 @@ package dev.ledgerline.client;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PinInfo;
+import java.time.Duration;
 import java.util.UUID;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 
 /** Keeps one version from cleanup and vacuum. It is renewed in the background until it is closed. Thread-safe. */
 public final class Pin implements AutoCloseable {
-    private static final long RENEW_EVERY_MILLIS = PinInfo.LAPSES_AFTER.toMillis() / 6;
+    private static final Duration RENEW_EVERY = PinInfo.LAPSES_AFTER.dividedBy(6);
 
     private final TableRoutes routes;
     private final String route;
     private final PinInfo info;
-    private final CountDownLatch closed = new CountDownLatch(1);
+    private final Renewal renewal;
 
     private Pin(TableRoutes routes, String route, PinInfo info) {
         this.routes = routes.pinnedTo(info.tableId());
         this.route = route;
         this.info = info;
+        this.renewal = Renewal.start(RENEW_EVERY, this::requireHeld);
     }
 
-    static Pin ofNewest(TableRoutes routes) {
-        String route = "/pins/" + UUID.randomUUID();
-        Pin pin = new Pin(
+    /** @param folder the route of pins or of holds */
+    static Pin ofNewest(TableRoutes routes, String folder) {
+        String route = folder + UUID.randomUUID();
+        return new Pin(
                 routes, route, routes.transport().send(routes.read("PUT", route).lengthy(), PinInfo.class));
-        Thread renewer = new Thread(pin::renewUntilClosed, "ledgerline-pin");
-        renewer.setDaemon(true);
-        renewer.start();
-        return pin;
     }
 
     public PinInfo info() {
@@ -44,27 +41,8 @@ public final class Pin implements AutoCloseable {
         }
     }
 
-    private void renewUntilClosed() {
-        try {
-            while (!closed.await(RENEW_EVERY_MILLIS, TimeUnit.MILLISECONDS)) {
-                try {
-                    requireHeld();
-                } catch (LedgerlineException e) {
-                    // Whoever relies on the pin asks for itself.
-                }
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
     @Override
     public void close() {
-        closed.countDown();
-        try {
-            routes.transport().send(routes.read("DELETE", route));
-        } catch (LedgerlineException e) {
-            // It lapses by itself.
-        }
+        renewal.end(() -> routes.transport().send(routes.read("DELETE", route)));
     }
 }

@@ -21,6 +21,7 @@ import dev.ledgerline.api.Split;
 import dev.ledgerline.api.SplitPlan;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.UpkeepStatus;
 import dev.ledgerline.api.VacuumReport;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -137,6 +138,7 @@ public final class TableClient {
                 .query("epoch", options.epoch())
                 .query("fingerprint", options.fingerprint())
                 .query("refuseRemoved", options.refuseRemoved() ? true : null)
+                .query("besideMerges", options.besideMerges() == null ? null : String.join(",", options.besideMerges()))
                 .query("storedAfter", options.storedAfter());
     }
 
@@ -369,7 +371,22 @@ public final class TableClient {
 
     /** Keeps the newest version from cleanup and vacuum, until the caller closes the pin. */
     public Pin pin() {
-        return Pin.ofNewest(routes);
+        return Pin.ofNewest(routes, "/pins/");
+    }
+
+    /** Like {@link #pin}, and keeps packing from the table too. Take it before you plan the files that you will remove. */
+    public Pin hold() {
+        return Pin.ofNewest(routes, "/holds/");
+    }
+
+    /** For a packer that keeps losing to merges. The caller closes it. */
+    public Turn packingTurn() {
+        return new Turn(routes);
+    }
+
+    /** The table's bytes, its small files, and how many of those are due to be packed. */
+    public UpkeepStatus upkeep() {
+        return transport.send(routes.read("GET", "/upkeep"), UpkeepStatus.class);
     }
 
     /** The first step of {@code ledgerline recover}: asks for a folder to copy a table into. */

@@ -3,6 +3,7 @@ package dev.ledgerline.command;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.LedgerlineClient;
+import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.job.JobKind;
@@ -19,7 +20,7 @@ public abstract class JobHandler<I, R> implements TaskHandler {
     }
 
     /** Runs that it writes into {@code storage} must carry {@code bornSlot}. */
-    protected abstract R perform(I input, long bornSlot, Storage storage, TableInfo table);
+    protected abstract R perform(I input, long bornSlot, Storage storage, TableInfo table, TableClient client);
 
     @Override
     public final boolean accepts(Lease lease) {
@@ -31,6 +32,14 @@ public abstract class JobHandler<I, R> implements TaskHandler {
         TableInfo table = client.table(lease.table()).describe();
         Storage storage = Storage.in(Stores.open(table.logLocation(), resources), resources);
         RunId id = Objects.requireNonNull(RunId.parse(lease.id()));
-        kind.carryOut(storage.store(), id, input -> perform(input, id.bornSlot(), storage, table));
+        kind.carryOut(
+                storage.store(),
+                id,
+                input -> perform(
+                        input,
+                        id.bornSlot(),
+                        storage,
+                        table,
+                        client.table(lease.table()).withId(table.id())));
     }
 }

@@ -43,6 +43,14 @@ record Commit(
 
     /** Returns false if there was nothing to commit. */
     boolean apply(CommitOptions options) {
+        try {
+            return applyHeld(options);
+        } finally {
+            Holds.release(table);
+        }
+    }
+
+    private boolean applyHeld(CommitOptions options) {
         Change change = folded(Stream.concat(written.stream().map(Handle::change), removals().stream())
                 .toList());
         if (change.addCount() + change.removeCount() == 0) {

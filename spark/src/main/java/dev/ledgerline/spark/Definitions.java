@@ -6,14 +6,18 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Periods;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
+import dev.ledgerline.api.schema.UpkeepSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
+import org.apache.spark.sql.connector.expressions.ClusterByTransform;
+import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.connector.expressions.Transform;
 import org.apache.spark.sql.types.DataType$;
 import org.apache.spark.sql.types.StructType;
@@ -25,6 +29,11 @@ final class Definitions {
     private static final String INDEX_COLUMNS = "indexColumns";
     private static final String KEY_COLUMNS = "keyColumns";
     private static final Set<String> COLUMN_LISTS = Set.of(INDEX_COLUMNS, KEY_COLUMNS);
+
+    /** Those that are properties to Ledgerline too. */
+    private static final List<String> OWN = Stream.concat(
+                    Stream.of(TableProperties.ISOLATION), UpkeepSettings.PROPERTIES.stream())
+            .toList();
 
     /** Shown with the properties, for a job to state as its {@code readVersion}. */
     static final String CURRENT_VERSION = "currentVersion";
@@ -42,21 +51,34 @@ final class Definitions {
         definition.putPOJO("schema", Schemas.fields(table.schema()));
         definition.putPOJO(
                 "partitionBy",
-                Stream.of(table.partitions()).map(Definitions::partitionColumn).toList());
+                Stream.of(table.partitions())
+                        .filter(transform -> !(transform instanceof ClusterByTransform))
+                        .map(Definitions::partitionColumn)
+                        .toList());
+        Stream.of(table.partitions())
+                .filter(ClusterByTransform.class::isInstance)
+                .forEach(cluster -> putClusterBy(definition, cluster.references()));
         table.properties().forEach((key, value) -> {
             if (key.equals(RETENTION) || key.equals(CHECKPOINT_INTERVAL)) {
                 definition.put(key, value);
             } else if (COLUMN_LISTS.contains(key)) {
                 definition.putPOJO(key, columnsIn(value));
-            } else if (key.equals(TableProperties.ISOLATION)) {
+            } else if (OWN.contains(key)) {
                 definition.withObjectProperty("properties").put(key, value);
             } else if (!IGNORED.contains(key)) {
                 throw LedgerlineException.badRequest("A Ledgerline table has no property '" + key + "'. It has "
-                        + RETENTION + ", " + TableProperties.ISOLATION + ", " + INDEX_COLUMNS + ", " + KEY_COLUMNS
+                        + RETENTION + ", " + String.join(", ", OWN) + ", " + INDEX_COLUMNS + ", " + KEY_COLUMNS
                         + " and " + CHECKPOINT_INTERVAL + ".");
             }
         });
         return Json.readRequest(Json.toBytes(definition), TableDefinition.class);
+    }
+
+    private static void putClusterBy(ObjectNode request, NamedReference[] columns) {
+        String names = Stream.of(columns)
+                .map(column -> String.join(".", column.fieldNames()))
+                .collect(Collectors.joining(","));
+        request.withObjectProperty("properties").put(UpkeepSettings.CLUSTER_BY, names.isEmpty() ? null : names);
     }
 
     private static List<String> columnsIn(String list) {
@@ -74,7 +96,8 @@ final class Definitions {
     }
 
     static Map<String, String> properties(TableDefinition table) {
-        Map<String, String> all = new HashMap<>();
+        Map<String, String> all = new HashMap<>(table.properties());
+        all.keySet().retainAll(OWN);
         all.put(RETENTION, Periods.text(table.retention()));
         all.put(CHECKPOINT_INTERVAL, String.valueOf(table.checkpointInterval()));
         all.put(TableProperties.ISOLATION, table.properties().getOrDefault(TableProperties.ISOLATION, "default"));
@@ -137,12 +160,12 @@ final class Definitions {
                 request.putPOJO(set.property(), columnsIn(set.value()));
             } else if (change instanceof TableChange.RemoveProperty unset && COLUMN_LISTS.contains(unset.property())) {
                 request.putArray(unset.property());
-            } else if (change instanceof TableChange.SetProperty set
-                    && set.property().equals(TableProperties.ISOLATION)) {
+            } else if (change instanceof TableChange.SetProperty set && OWN.contains(set.property())) {
                 request.withObjectProperty("properties").put(set.property(), set.value());
-            } else if (change instanceof TableChange.RemoveProperty unset
-                    && unset.property().equals(TableProperties.ISOLATION)) {
+            } else if (change instanceof TableChange.RemoveProperty unset && OWN.contains(unset.property())) {
                 request.withObjectProperty("properties").putNull(unset.property());
+            } else if (change instanceof TableChange.ClusterBy cluster) {
+                putClusterBy(request, cluster.clusteringColumns());
             } else {
                 throw refusalOf(change);
             }
@@ -159,7 +182,7 @@ final class Definitions {
         String remedy = change instanceof TableChange.UpdateColumnType ? " Cast new values to the column's type." : "";
         return LedgerlineException.badRequest(
                 "Ledgerline can add a whole column at the end, or set the retention, the isolation,"
-                        + " indexColumns or keyColumns. It cannot do this "
+                        + " upkeep, clusterBy, targetFileSize, indexColumns or keyColumns. It cannot do this "
                         + change.getClass().getSimpleName() + column + "." + remedy);
     }
 }

@@ -90,7 +90,15 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     @Override
     public Table loadTable(Identifier table, Set<TableWritePrivilege> privileges) throws NoSuchTableException {
         Replanning.install();
-        return load(table, LedgerlineTable.Purpose.WRITE);
+        return Set.of(TableWritePrivilege.INSERT).containsAll(privileges)
+                ? load(table, LedgerlineTable.Purpose.WRITE)
+                : loadHeld(table);
+    }
+
+    /** The target of a statement that may remove files. */
+    private LedgerlineTable loadHeld(Identifier name) throws NoSuchTableException {
+        LedgerlineTable table = load(name, LedgerlineTable.Purpose.WRITE);
+        return Holds.take(table) == table.ref().version() ? table : load(name, LedgerlineTable.Purpose.WRITE);
     }
 
     @Override
@@ -152,7 +160,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     /** A catalog that stages nothing has its table dropped by Spark, before the new rows are even read. */
     @Override
     public StagedTable stageReplace(Identifier table, TableInfo info) throws NoSuchTableException {
-        return Staged.Replacement.of(load(table, LedgerlineTable.Purpose.WRITE), info);
+        return Staged.Replacement.of(loadHeld(table), info);
     }
 
     @Override

@@ -251,7 +251,9 @@ final class LedgerlineTable
 
     @Override
     public void deleteWhere(Predicate[] predicates) {
-        Effect effect = Transaction.on(this, CaseInsensitiveStringMap.empty()).remove(predicates);
-        new Commit(ref, effect, List.of()).apply(CommitOptions.NONE);
+        long held = Holds.take(this);
+        LedgerlineTable target = held == ref.version() ? this : withFilesOf(held);
+        Effect effect = Transaction.on(target, CaseInsensitiveStringMap.empty()).remove(predicates);
+        new Commit(target.ref, effect, List.of()).apply(CommitOptions.NONE);
     }
 }

@@ -98,6 +98,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
 
     @Override
     public BatchWrite toBatch() {
+        Holds.keepForStatement(table.ref());
         Transaction transaction = Transaction.on(table, info.options());
         return new Job(() -> effect.apply(transaction));
     }

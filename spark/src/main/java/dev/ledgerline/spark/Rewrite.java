@@ -18,6 +18,7 @@ import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.read.SupportsRuntimeV2Filtering;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.RowLevelOperation;
+import org.apache.spark.sql.connector.write.RowLevelOperation.Command;
 import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.execution.QueryExecution;
@@ -81,7 +82,7 @@ final class Rewrite implements RowLevelOperation {
     private void fixSources(QueryExecution statement) {
         for (ReplaceData write : Trees.nodes(statement.normalized(), ReplaceData.class)) {
             if (equals(write.operation())) {
-                long version = TargetVersion.choose(table.ref());
+                long version = TargetVersion.choose(table.ref(), Holds.take(table));
                 FixedSources fixed = new FixedSources(statement.sparkSession(), command);
                 LogicalPlan plan = fixed.fix(statement.withCachedData().clone(), this);
                 LedgerlineTable loaded = table;

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
@@ -30,6 +31,13 @@ final class RunningStatement {
 
     static Optional<QueryExecution> find() {
         return execution(SQLExecution.EXECUTION_ID_KEY());
+    }
+
+    /** Tells any thread whether the statement that this one is running, if any, still runs. */
+    static Optional<BooleanSupplier> lifetime() {
+        return Optional.ofNullable(
+                        SparkSession.active().sparkContext().getLocalProperty(SQLExecution.EXECUTION_ID_KEY()))
+                .map(id -> () -> SQLExecution.getQueryExecution(Long.parseLong(id)) != null);
     }
 
     private static Optional<QueryExecution> execution(String property) {

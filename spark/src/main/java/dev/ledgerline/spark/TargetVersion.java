@@ -14,8 +14,15 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 final class TargetVersion {
     private TargetVersion() {}
 
-    /** Spark refreshes a frame after it has loaded the target, and loads the target again after it has added columns. */
-    static long choose(TableRef target) {
+    /**
+     * Spark refreshes a frame after it has loaded the target, and loads the target again after it has added columns.
+     *
+     * @param held later than the target's version if Spark has reached that through a view, and so without a hold
+     */
+    static long choose(TableRef target, long held) {
+        if (RunningStatement.scanned(target).isEmpty()) {
+            return held;
+        }
         return RunningStatement.scanned(target)
                 .map(Read::newest)
                 .filter(refreshed -> refreshed > target.version())

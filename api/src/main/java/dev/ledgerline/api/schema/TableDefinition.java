@@ -54,6 +54,7 @@ public record TableDefinition(
         schema = StoredNames.apart(schema);
         partitionBy = List.copyOf(partitionBy);
         properties = TableProperties.checked(properties);
+        var unused = UpkeepSettings.of(properties, schema, partitionBy);
         if (fieldIds != null && fieldIds.equals(Numbering.of(schema))) {
             fieldIds = null;
         } else if (fieldIds != null) {
@@ -142,6 +143,15 @@ public record TableDefinition(
     /** The leaves of {@link #keyColumns}, in its order. Computed on each call. */
     public List<Leaf> keyLeaves() {
         return keyColumns.isEmpty() ? List.of() : IndexedColumns.byValues(keyColumns, leaves(), partitionBy);
+    }
+
+    /** Computed on each call. */
+    public UpkeepSettings upkeep() {
+        return UpkeepSettings.of(properties, schema, partitionBy);
+    }
+
+    public boolean hasAutomaticUpkeep() {
+        return UpkeepSettings.AUTOMATIC.equals(properties.get(UpkeepSettings.UPKEEP));
     }
 
     /** The number of {@link #leaves}, which tells the schemas of one table apart. */

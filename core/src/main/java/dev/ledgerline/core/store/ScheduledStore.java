@@ -4,6 +4,7 @@ import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.io.IoScheduler.Kind;
 import dev.ledgerline.core.io.NoAnswerException;
 import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.store.Store.Dated;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -179,7 +180,7 @@ public final class ScheduledStore extends ForwardingStore {
 
     @Override
     public void getFile(String name, long likelyBytes, Path target) {
-        once(name, 0, () -> inner.getFile(name, likelyBytes, target));
+        once(name, likelyBytes, () -> inner.getFile(name, likelyBytes, target));
     }
 
     private void once(String name, long bytes, Runnable call) {

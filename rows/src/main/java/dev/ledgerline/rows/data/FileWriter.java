@@ -92,8 +92,20 @@ public final class FileWriter {
         return written;
     }
 
-    private List<LocalFile> write(String select, ExtraFields extras) {
-        List<Path> paths = copy(select, extras);
+    List<LocalFile> write(String select, ExtraFields extras) {
+        return describe(copy(select, extras));
+    }
+
+    /** Writes a file for each query, whose rows must be of one partition. Only then does DuckDB keep their order. */
+    List<LocalFile> writeEach(List<String> selects, ExtraFields extras) {
+        String columns = extras.write(table.schema().stream().map(this::stored).toList());
+        return describe(withinKeyLimit(selects.stream()
+                .flatMap(select ->
+                        copy("SELECT %s FROM (%s)".formatted(columns, select), "PRESERVE_ORDER true").stream())
+                .toList()));
+    }
+
+    private List<LocalFile> describe(List<Path> paths) {
         if (paths.isEmpty()) {
             return List.of();
         }

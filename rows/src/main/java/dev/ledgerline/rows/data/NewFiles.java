@@ -60,14 +60,19 @@ public final class NewFiles {
      */
     public void discardIfRefused(LedgerlineException failure) {
         try {
-            if (failure instanceof Refusal refusal
-                    && refusal.code() == ErrorCode.CONFLICT
-                    && refusal.currentVersion().isPresent()
-                    && !refusal.followsLostReply()) {
+            if (isRefusal(failure)) {
                 discard();
             }
         } catch (LedgerlineException e) {
             failure.addSuppressed(e);
         }
+    }
+
+    /** Whether a commit that failed so has certainly not landed, and never will. */
+    public static boolean isRefusal(LedgerlineException failure) {
+        return failure instanceof Refusal refusal
+                && refusal.code() == ErrorCode.CONFLICT
+                && refusal.currentVersion().isPresent()
+                && !refusal.followsLostReply();
     }
 }

@@ -5,6 +5,8 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.command.Folders;
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.parquet.CheckedFile;
 import dev.ledgerline.rows.duck.Jobs;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a table's data files between its store and this machine. Files in a directory are read where they lie; those
@@ -34,6 +37,7 @@ public final class TableFolder {
 
     private final String location;
     private final Store store;
+    private final @Nullable Resources upkeep;
 
     /**
      * Refuses a directory that this machine does not have.
@@ -41,6 +45,16 @@ public final class TableFolder {
      * @param location the table's {@link dev.ledgerline.api.TableInfo#location}
      */
     public TableFolder(String location) {
+        this(location, null);
+    }
+
+    /** One whose transfers go through the process's scheduler, within its budget for upkeep. */
+    public static TableFolder forUpkeep(String location, Resources resources) {
+        return new TableFolder(location, resources);
+    }
+
+    private TableFolder(String location, @Nullable Resources upkeep) {
+        this.upkeep = upkeep;
         this.location = location;
         if (!isRemote(location) && !Files.isDirectory(Path.of(location))) {
             throw new LedgerlineException(
@@ -48,7 +62,7 @@ public final class TableFolder {
                     "The table's folder " + location + " is not on this machine. Mount the store at the same path as "
                             + "the coordinator has it. If the folder was removed, `ledgerline describe` names the remedy.");
         }
-        store = storeAt(location);
+        store = shared(location);
     }
 
     public static boolean isRemote(String location) {
@@ -126,7 +140,7 @@ public final class TableFolder {
     public void publish(List<LocalFile> written) {
         try {
             inParallel(written, file -> {
-                store.putFile(file.entry().path(), file.path());
+                storeAt(location).putFile(file.entry().path(), file.path());
                 Folders.delete(file.path());
             });
         } catch (LedgerlineException e) {
@@ -156,13 +170,19 @@ public final class TableFolder {
         return isRemote(folderOf(file));
     }
 
-    private static Store storeAt(String folder) {
+    private Store storeAt(String folder) {
+        Store plain = folder.equals(location) ? store : shared(folder);
+        return upkeep == null ? plain : Stores.scheduled(plain, upkeep);
+    }
+
+    private static Store shared(String folder) {
         return isRemote(folder) ? STORES.computeIfAbsent(folder, Stores::open) : Stores.open(folder);
     }
 
-    private static void inParallel(List<LocalFile> files, Consumer<LocalFile> transfer) {
+    private void inParallel(List<LocalFile> files, Consumer<LocalFile> transfer) {
+        IoClass io = upkeep == null ? IoClass.FOREGROUND : IoClass.UPKEEP;
         try (Jobs jobs = new Jobs(PARALLEL_TRANSFERS, QUEUED_TRANSFERS)) {
-            files.forEach(file -> jobs.submit(() -> transfer.accept(file)));
+            files.forEach(file -> jobs.submit(() -> io.run(() -> transfer.accept(file))));
         }
     }
 }

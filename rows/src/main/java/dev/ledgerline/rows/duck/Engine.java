@@ -69,12 +69,19 @@ public final class Engine implements AutoCloseable {
     }
 
     static Engine open(@Nullable String memory) {
+        return open(memory, Integer.MAX_VALUE);
+    }
+
+    /** @param memory DuckDB's limit, such as {@code 2GiB}, or null for its default */
+    public static Engine open(@Nullable String memory, int mostThreads) {
         Scratch scratch = new Scratch();
         Properties settings = new Properties();
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
         settings.setProperty("temp_directory", scratch.newPath().toString());
-        settings.setProperty("threads", Integer.toString(Runtime.getRuntime().availableProcessors()));
+        settings.setProperty(
+                "threads",
+                Integer.toString(Math.min(mostThreads, Runtime.getRuntime().availableProcessors())));
         if (memory != null) {
             settings.setProperty("memory_limit", memory);
         }

@@ -151,20 +151,23 @@ final class MergeDriver {
         int tasks = options.tasks() != 0
                 ? options.tasks()
                 : countTasks(PlanRequest.where(where).at(At.version(read.version())));
-        return table.openMerge(MergeRequest.of(where, tasks)
-                .withReadVersion(read.version())
-                .withIsolation(options.serializable() ? MergeRequest.SERIALIZABLE : null)
-                .withWork(tasks > 1 || options.workersOnly() ? work.toJson() : null)
-                .withOperation(operation)
-                .withAuthor(options.author()));
+        // Packing may have moved the files since, and yields only from the opening on.
+        MergeRequest request = MergeRequest.of(where, tasks);
+        return table.openMerge(
+                (read.definition().hasAutomaticUpkeep() ? request : request.withReadVersion(read.version()))
+                        .withIsolation(options.serializable() ? MergeRequest.SERIALIZABLE : null)
+                        .withWork(tasks > 1 || options.workersOnly() ? work.toJson() : null)
+                        .withOperation(operation)
+                        .withAuthor(options.author()));
     }
 
     private RewriteReport complete(
-            Store store, TableInfo read, MergeInfo opened, Work work, Consumer<Staging> prepare) {
+            Store store, TableInfo described, MergeInfo opened, Work work, Consumer<Staging> prepare) {
         MergeClient merge = table.merge(opened.id());
         Staging staging = new Staging(store, opened.id());
         try {
             prepare.accept(staging);
+            TableInfo read = described.version() == opened.readVersion() ? described : Task.asRead(table, opened);
             try {
                 completeTasks(read, opened, work, staging);
             } catch (LedgerlineException e) {

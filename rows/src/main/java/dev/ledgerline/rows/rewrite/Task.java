@@ -104,7 +104,7 @@ public final class Task {
     }
 
     /** A merge can outlive its version. Columns that have been added since are null in all of its files. */
-    private static TableInfo asRead(TableClient table, MergeInfo merge) {
+    static TableInfo asRead(TableClient table, MergeInfo merge) {
         try {
             return table.describe(At.version(merge.readVersion()));
         } catch (LedgerlineException e) {

@@ -105,7 +105,8 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 query.optionalNumber("epoch"),
                 query.optionalText("fingerprint"),
                 query.flag("refuseRemoved"),
-                Tables.storedAfter(exchange));
+                Tables.storedAfter(exchange),
+                null);
     }
 
     static @Nullable String keyOf(Exchange exchange) {
