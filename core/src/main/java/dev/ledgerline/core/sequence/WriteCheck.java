@@ -6,6 +6,7 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -13,6 +14,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * but its reply. So the marker is read after it. The checks for damage run beside both. Thread-safe.
  */
 final class WriteCheck {
+    /**
+     * A restore by hand can undo a whole term, and the term in its place gets the same names. A remote store would let this
+     * one overwrite that one's slots, so a sequencer that has been away for longer looks before it writes.
+     */
+    private static final Duration LONGEST_ABSENCE = Duration.ofSeconds(1);
+
     private final boolean isRemote;
     private final Log log;
     private final Head head;
@@ -46,7 +53,7 @@ final class WriteCheck {
             }
             return false;
         }
-        return isRemote || check.requireBase(confirmed);
+        return (isRemote && marker.wasSeenWithin(term, LONGEST_ABSENCE)) || check.requireBase(confirmed);
     }
 
     /**

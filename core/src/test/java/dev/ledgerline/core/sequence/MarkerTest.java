@@ -29,7 +29,8 @@ class MarkerTest {
             Storage.in(Placement.inPlace("t").logFolder(store), resources.resources()),
             Binding.unpublished("t", Placement.inPlace("t")));
 
-    private final Marker marker = new Marker(log, new SharedChecks(clock));
+    private final SharedChecks checks = new SharedChecks(clock);
+    private final Marker marker = new Marker(log, clock, checks);
 
     @AfterEach
     void close() {
@@ -47,6 +48,17 @@ class MarkerTest {
 
         assertThat(marker.beginProof(TERM).await()).isTrue();
         assertThat(later.get(0).await()).isFalse();
+    }
+
+    @Test
+    void aMarkerIsNoneIfAnotherCheckFails() {
+        log.markers().create(TERM.term());
+
+        assertThat(marker.beginProof(TERM)
+                        .require(checks.newCheck(term -> false))
+                        .await())
+                .isFalse();
+        assertThat(marker.isInForce(TERM)).isTrue();
     }
 
     @Test

@@ -216,6 +216,22 @@ public final class FaultyStore implements Store {
         return step(Kind.CREATED, name, () -> won);
     }
 
+    /** A remote store has no condition on it, so it takes the place of other bytes. */
+    @Override
+    public void put(String name, ByteBuffer content) {
+        try {
+            Store.super.put(name, content);
+        } catch (CorruptException taken) {
+            if (!remote) {
+                throw taken;
+            }
+            synchronized (disk) {
+                disk.objects.delete(List.of(name));
+                disk.objects.create(name, content);
+            }
+        }
+    }
+
     @Override
     public Upload upload(String name) {
         return MemoryStore.bufferedUpload(this, name);

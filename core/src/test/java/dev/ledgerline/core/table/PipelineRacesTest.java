@@ -15,6 +15,7 @@ import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
@@ -234,6 +235,52 @@ class PipelineRacesTest {
         sequencer.append(2);
         Cluster.Node successor = cluster.start();
         loseSlotBefore(() -> assertThat(sequencer.ledger.checkpointDue()).isFalse(), () -> successor.append(1));
+        cluster.assertDurable();
+    }
+
+    @Test
+    void aSlotThatIsStillOnItsWayCannotLandBehindTheSuccessorsWrites() {
+        Cluster.Node successor = cluster.start();
+        String late = cluster.slotName(nextSlot() + 1);
+        sequencer.store.onEveryStep(step -> {
+            if (Kind.CREATE.of(late).test(step)) {
+                throw new FaultyStore.LateWrite();
+            }
+        });
+        loseSlotBefore(() -> sendInVain(Edit.add("void", 1)), () -> {
+            successor.pauseAt(Kind.CREATED.of("/fence"), cluster.store::landLateWrites);
+            successor.append(2);
+        });
+        assertThat(cluster.objects(late)).hasSize(1);
+        assertThat(successor.ledger.status().get(0).takeovers()).isOne();
+        cluster.assertDurable();
+    }
+
+    @Test
+    void aSequencerThatHasMissedItsMarkerSendsNoMoreSlotsInThatTerm() {
+        cluster.start().version();
+        sequencer.assertCurrent();
+        String unsent = cluster.slotName(nextSlot());
+
+        sequencer.append(2);
+
+        assertThat(cluster.objects(unsent)).isEmpty();
+        cluster.assertDurable();
+    }
+
+    @Test
+    void aSuccessorCatchesUpWithASequencerThatGoesOnUntilItsMarkerIsDeleted() {
+        Cluster.Node successor = cluster.startRemote("successor");
+        successor.pauseAt(Kind.DELETE.of("terms/"), () -> {
+            for (int i = 0; i < Log.MAX_IN_FLIGHT + 3; i++) {
+                sequencer.commit(Edit.add("won-" + i, 1));
+            }
+        });
+        TableFixture.takeOver(successor.table());
+
+        assertThat(cluster.model.version()).isGreaterThan(Log.MAX_IN_FLIGHT);
+        assertThat(successor.ledger.status().get(0).takeovers()).isOne();
+        successor.append(1);
         cluster.assertDurable();
     }
 

@@ -174,6 +174,31 @@ class RestoreByHandTest {
 
     @ParameterizedTest(name = "remote: {0}")
     @ValueSource(booleans = {false, true})
+    void aTermThatWasUndoneOverwritesNoSlotOfTheOneInItsPlace(boolean remote) {
+        sequencerOfUndoneCommits(remote, 0);
+        Node undone = start("b");
+        TableFixture.takeOver(undone.table());
+        send(undone, "undone");
+        // The whole store goes back, or the term's milestone would stop the table at once.
+        MemoryStore objects = cluster.store.objects();
+        objects.delete(List.copyOf(objects.names()));
+        backup.names().forEach(name -> objects.create(name, ByteBuffer.wrap(backup.read(name))));
+        cluster.clock.advance(Duration.ofSeconds(1));
+        Node other = start("");
+        other.feedLink = cutOff -> new byte[0];
+        other.hearsPings = false;
+        other.append(2);
+        MemoryStore confirmed = cluster.store.durableObjects();
+
+        assertThatThrownBy(() -> send(undone, "x")).hasMessageContaining("recover");
+
+        assertThat(cluster.objects("log/"))
+                .allSatisfy(
+                        name -> assertThat(cluster.store.objects().read(name)).isEqualTo(confirmed.read(name)));
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
     void aCommitBetweenTheListingAndTheDeletesIsTheLast(boolean remote) {
         Node serving = sequencerOfUndoneCommits(remote, 3);
         List<String> listed = lackingIn(backup);

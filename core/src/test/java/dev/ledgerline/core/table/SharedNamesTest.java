@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.core.envelope.Envelope;
@@ -77,6 +78,17 @@ class SharedNamesTest {
         successor.append(1);
 
         cluster.assertDurable();
+    }
+
+    @Test
+    void aSequencerOfAnOlderFormatIsDeposedByTheFirstWriteThoughItAnswers() {
+        store(3, 2, 0, List.of(new Entry.Fence(2, "released", false, 0, 2)), 1, 1);
+        Cluster.Node successor = cluster.startRemote("successor");
+        successor.link = delivery -> fail("It cannot read a forwarded request.");
+
+        successor.append(1);
+
+        assertThat(successor.table().log().current().sequencerAddress()).isEqualTo("successor");
     }
 
     private void assertGoesOnFromVersion1(Cluster.Node node) {

@@ -11,6 +11,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.state.TableState;
@@ -21,6 +22,7 @@ import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -174,6 +176,53 @@ class TakeoverRacesTest {
 
         assertThat(cluster.objects(late)).isEmpty();
         cluster.assertDurable();
+    }
+
+    @Test
+    void slotsThatCameTooLateForTheirTermAndFillAGapOfCleanupAreNotTakenForTheLog() {
+        Sequencer term = sequencer.table().log().leadership().sequencer();
+        String late = cluster.slotName(first);
+        sequencer.pauseAt(Kind.CREATE.of(late), () -> {
+            succeed();
+            successor.outliveRetention();
+        });
+        assertThatThrownBy(() -> submitUpkeep(term)).isInstanceOf(NotSequencerException.class);
+        assertThat(cluster.objects(late)).hasSize(1);
+
+        follower.assertCurrent();
+        sequencer.assertCurrent();
+    }
+
+    @Test
+    void aTermThatNeverLedGetsNoWordFromAnEarlierTermOfItsProcess() {
+        Entry.Fence rival = new Entry.Fence(7, "sequencer", true, start.termOrdinal() + 1);
+        Log log = follower.table().log().log();
+        log.markers().create(rival.term());
+        log.markers().delete(start.sequencer().term());
+        log.contend(
+                rival.ordinal(),
+                new Slot(
+                        rival.term(),
+                        start.digest(),
+                        first,
+                        start.version(),
+                        start.version(),
+                        start.timeMillis(),
+                        0,
+                        List.of(rival)));
+        List<byte[]> answers = new ArrayList<>();
+        follower.feedLink = delivery -> {
+            answers.add(delivery.arrive());
+            return answers.get(answers.size() - 1);
+        };
+
+        follower.assertCurrent();
+
+        // The first question is of the earlier term, and longer answers are to a roll call.
+        assertThat(answers)
+                .map(answer -> answer.length)
+                .containsOnlyOnce(Long.BYTES)
+                .contains(0);
     }
 
     @Test
