@@ -69,6 +69,11 @@ public final class FileScan {
                 .numberedRows();
     }
 
+    /** A query for those rows of a table whose {@link #FILE_NUMBER} is one of these. */
+    public static String ofFiles(String rows, List<Integer> numbers) {
+        return "FROM %s WHERE %s IN (SELECT unnest('%s'::INTEGER[]))".formatted(rows, FILE_NUMBER, numbers);
+    }
+
     public List<ParquetGroup> groups() {
         return groups;
     }

@@ -7,6 +7,7 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.UpkeepSettings;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Keys;
 import dev.ledgerline.command.Folders;
@@ -27,9 +28,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +60,23 @@ public final class FileWriter {
 
     /** Writes the rows of a query that yields the table's columns, and returns the files with their statistics and keys. */
     public List<LocalFile> write(String select) {
-        return write(select, new ExtraFields(table));
+        return clustered(write(select, new ExtraFields(table)));
+    }
+
+    /** Packing sorts only small files, so those that are born large are sorted here. */
+    private List<LocalFile> clustered(List<LocalFile> written) {
+        UpkeepSettings upkeep = table.upkeep();
+        List<LocalFile> large = written.stream()
+                .filter(file -> !upkeep.isSmall(file.entry().size()))
+                .toList();
+        if (upkeep.clusterBy().isEmpty() || large.isEmpty()) {
+            return written;
+        }
+        List<LocalFile> sorted = new StagedRows(engine, table, large, upkeep.targetFileBytes())
+                .write(Set.copyOf(LocalFile.entries(large)));
+        LocalFile.paths(large).forEach(Folders::delete);
+        return Stream.concat(sorted.stream(), written.stream().filter(file -> !large.contains(file)))
+                .toList();
     }
 
     /**

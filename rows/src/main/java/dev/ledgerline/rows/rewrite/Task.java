@@ -8,6 +8,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.UpkeepSettings;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
@@ -150,20 +151,40 @@ public final class Task {
 
     private void rewrite(RowRule rule, int number) {
         forEachBatch(number, files -> {
-            List<LocalFile> touched = new ArrayList<>();
             String matches = rule.matches(FileScan.withFileNumbers(engine, table, files));
-            engine.forEachRow(
+            List<Integer> touched = engine.list(
                     "SELECT DISTINCT %s FROM %s ORDER BY 1".formatted(FileScan.FILE_NUMBER, matches),
-                    row -> touched.add(files.get(row.getInt(1))));
-            if (!touched.isEmpty()) {
-                long rows = engine.number("SELECT count(*) FROM " + matches);
-                matchedRows += rows;
-                store(writer.rewrite(
-                        touched, rule.droppedRows(rows), scan -> rule.replacement(scan, amongTouchedFiles(matches))));
-                touched.forEach(file -> removed.add(file.entry().path()));
+                    row -> row.getInt(1));
+            for (List<Integer> group : rewrittenTogether(touched, files)) {
+                rewrite(rule, group.stream().map(files::get).toList(), "(" + FileScan.ofFiles(matches, group) + ")");
             }
             engine.execute("DROP TABLE " + matches);
         });
+    }
+
+    private void rewrite(RowRule rule, List<LocalFile> touched, String matches) {
+        long rows = engine.number("SELECT count(*) FROM " + matches);
+        matchedRows += rows;
+        store(writer.rewrite(
+                touched, rule.droppedRows(rows), scan -> rule.replacement(scan, amongTouchedFiles(matches))));
+        touched.forEach(file -> removed.add(file.entry().path()));
+    }
+
+    /** In a clustered table, each packed file keeps its range of values, and small files stay small until they are sorted. */
+    private List<List<Integer>> rewrittenTogether(List<Integer> touched, List<LocalFile> files) {
+        UpkeepSettings upkeep = table.upkeep();
+        List<List<Integer>> groups = new ArrayList<>();
+        long bytes = 0;
+        for (int number : touched) {
+            long size = files.get(number).entry().size();
+            if (groups.isEmpty() || !(upkeep.clusterBy().isEmpty() || upkeep.isSmall(bytes + size))) {
+                groups.add(new ArrayList<>());
+                bytes = 0;
+            }
+            groups.get(groups.size() - 1).add(number);
+            bytes += size;
+        }
+        return groups;
     }
 
     /** Numbers the files of the matches as a scan of only those files does. */
