@@ -11,6 +11,7 @@ import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.job.Grant;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.ForgottenPaths;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Pending;
@@ -223,6 +224,14 @@ public sealed interface Request {
         @Override
         public Answer answer(Leader leader) {
             leader.claims().addTombstone(replaced, tombstone);
+            return Answer.of(NOTHING);
+        }
+    }
+
+    record ForgetTombstones(List<RunId> tombstones, ForgottenPaths paths) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            leader.claims().forget(tombstones, paths);
             return Answer.of(NOTHING);
         }
     }

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a second copy of the claims that last for good. Every add is checked against them, and no log could rebuild
+ * Keeps a second copy of tombstones and lasting claims. Every add is checked against them, and no log could rebuild
  * one. A copy is named after its run, so cleanup treats it as it does that. Thread-safe.
  */
 public record ClaimCopies(Storage storage) {
@@ -49,7 +49,9 @@ public record ClaimCopies(Storage storage) {
                 if (!isLostTombstone(claim, e)) {
                     throw e;
                 }
-                LOG.warn("{} Until vacuum drops this tombstone, commits look for each file that they add.", e.detail());
+                LOG.warn(
+                        "{} Vacuum drops this tombstone, and commits look for the files that it may have named.",
+                        e.detail());
                 lost.add(claim);
             } catch (StoreException e) {
                 LOG.warn("A claim has no second copy yet: {}", e.detail());

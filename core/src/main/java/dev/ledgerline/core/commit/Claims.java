@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.ForgottenPaths;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
@@ -43,6 +44,15 @@ public final class Claims {
         table.sequencer().submit(draft -> withTombstone(draft, replaced, tombstone));
     }
 
+    /** Drops tombstones. {@code paths} covers all of theirs. */
+    public void forget(List<RunId> tombstones, ForgottenPaths paths) {
+        table.sequencer()
+                .submit(draft -> draft.layout().claims().stream()
+                                .anyMatch(one -> tombstones.contains(one.ref().id()))
+                        ? List.of(new Entry.TombstonesForgotten(tombstones, paths))
+                        : List.of());
+    }
+
     /** The time by which a claim's records must have expired. */
     public long nowMillis() {
         return table.clock().earliestMillis();
@@ -70,13 +80,9 @@ public final class Claims {
         return shared.get();
     }
 
-    /** Notes that the claim's files are gone, or drops a tombstone. */
+    /** Notes that the claim's files are gone. */
     public void finish(RunId id) {
-        change(
-                id,
-                claim -> claim.status() == Claim.Status.OWNED || claim.isTombstone()
-                        ? null
-                        : new Claim(claim.ref(), Claim.Status.SPENT));
+        change(id, claim -> claim.status() == Claim.Status.OWNED ? null : new Claim(claim.ref(), Claim.Status.SPENT));
     }
 
     private void change(RunId id, Function<Claim, @Nullable Claim> next) {

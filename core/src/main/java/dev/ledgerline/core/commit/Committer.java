@@ -118,7 +118,7 @@ public final class Committer {
             this.absence = new KeyAbsence(table, request);
             this.refusal = new LastingRefusal(table.storage(), request);
             this.resolution = new Resolution(table.storage(), change);
-            this.vacuumed = new VacuumCheck(table, change.adds(), resolution.adds());
+            this.vacuumed = new VacuumCheck(table, change.adds(), resolution.adds(), options.storedAfter());
             this.expiry = new Expiry(table.versions(), request.alteration());
             // A merge marked its runs as they were handed in, and commits once.
             this.singleUse = new SingleUse(table, request.merge() == null ? change : Change.EMPTY);

@@ -1,7 +1,8 @@
 package dev.ledgerline.core.commit;
 
-import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.log.ForgottenPaths;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
@@ -11,12 +12,13 @@ import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.ListedDates;
 import dev.ledgerline.core.store.Names;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -28,25 +30,37 @@ final class VacuumCheck {
     private final TableLog table;
     private final List<RunRef> addRuns;
     private final PathSet adds;
+    private final @Nullable Position storedAfter;
 
     /** The tombstones that are answered for. A later delete of the same file brings a new one. */
     private final Set<RunId> asked = new HashSet<>();
 
+    /** Those whose files have been looked for. */
+    private @Nullable ForgottenPaths lookedFor;
+
     private @Nullable String objection;
 
     /** @param adds the paths of {@code addRuns} */
-    VacuumCheck(TableLog table, List<RunRef> addRuns, PathSet adds) {
+    VacuumCheck(TableLog table, List<RunRef> addRuns, PathSet adds, @Nullable Position storedAfter) {
         this.table = table;
         this.addRuns = addRuns;
         this.adds = adds;
+        this.storedAfter = storedAfter;
     }
 
     /** Why the adds cannot follow {@code state}, or null if they can. */
     @Nullable
     String objectionIn(TableState state) {
+        ForgottenPaths forgotten = unanswered(state);
+        if (forgotten != null) {
+            lookForFiles(
+                    run -> forgotten.rowsIn(table.storage().runs().open(run)),
+                    "which has no file. Vacuum may have deleted it");
+            lookedFor = forgotten;
+        }
         List<Claim> claims = state.layout().claims();
         if (claims.isEmpty()) {
-            return null;
+            return objection;
         }
         ask(unasked(state));
         if (adds.meets(
@@ -58,7 +72,20 @@ final class VacuumCheck {
 
     /** Whether {@link #objectionIn} need not ask the store. */
     boolean isPreparedFor(TableState draft) {
-        return draft.layout().claims().isEmpty() || unasked(draft).isEmpty();
+        return (draft.layout().claims().isEmpty() || unasked(draft).isEmpty()) && unanswered(draft) == null;
+    }
+
+    /** The forgotten paths, unless a look or the writer's word has answered for them. */
+    private @Nullable ForgottenPaths unanswered(TableState state) {
+        ForgottenPaths forgotten = state.layout().forgottenPaths();
+        if (forgotten == null || forgotten.equals(lookedFor) || adds.size() == 0) {
+            return null;
+        }
+        boolean areNewer = storedAfter != null
+                && storedAfter.slot() > forgotten.slot()
+                && storedAfter.incarnation().equals(table.positions().incarnation())
+                && table.positions().isIn(state, storedAfter);
+        return areNewer ? null : forgotten;
     }
 
     private List<Claim> unasked(TableState state) {
@@ -77,30 +104,8 @@ final class VacuumCheck {
         if (tombstones.isEmpty()) {
             return;
         }
-        if (!isQuickerToLookForFiles(tombstones) || !areAllStored()) {
-            search(tombstones);
-        }
+        search(tombstones);
         tombstones.forEach(tombstone -> asked.add(tombstone.ref().id()));
-    }
-
-    /** Tombstones grow for ever, and the cost of a small commit must not. */
-    private boolean isQuickerToLookForFiles(List<Claim> tombstones) {
-        long nowMillis = table.nowMillis();
-        long oldBytes = tombstones.stream()
-                .filter(tombstone -> tombstone.isOld(nowMillis))
-                .mapToLong(tombstone -> tombstone.ref().bytes())
-                .sum();
-        return adds.size() <= FILES_AT_ONCE
-                && oldBytes > table.storage().resources().cache().capacityBytes();
-    }
-
-    private boolean areAllStored() {
-        try {
-            return firstAbsent(VacuumCheck::allRows) == null;
-        } catch (LedgerlineException e) {
-            // Such as for a name that the store refuses. The tombstones answer without it.
-            return false;
-        }
     }
 
     private static RoaringBitmap allRows(RunRef run) {
@@ -159,12 +164,10 @@ final class VacuumCheck {
     }
 
     private @Nullable String anyAbsent(List<String> paths) {
-        AtomicReference<@Nullable String> absent = new AtomicReference<>();
-        table.storage().resources().cores().forEachBlocking(paths.size(), i -> {
-            if (table.dataFiles().size(paths.get(i)) < 0) {
-                absent.set(paths.get(i));
-            }
-        });
-        return absent.get();
+        Set<String> absent = new LinkedHashSet<>(paths);
+        ListedDates.findAll(
+                        paths, table.dataFiles(), table.storage().resources().cores())
+                .forEach(file -> absent.remove(file.name()));
+        return absent.stream().findFirst().orElse(null);
     }
 }

@@ -29,7 +29,8 @@ final class Layouts {
                 datedRuns(old.keys()),
                 claims(old.claims()),
                 old.receipts().stream().map(Layouts::receipt).toList(),
-                NO_SLOT);
+                NO_SLOT,
+                null);
     }
 
     static Snapshot files(Stored.Snapshot old) {

@@ -2,7 +2,6 @@ package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunRef;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +13,6 @@ public record Claim(
         @Tag("r") RunRef ref,
         @Tag("s") Status status,
         @Tag("t") @Nullable Long madeMillis) {
-    private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
-
     public enum Status {
         /** One vacuum may be deleting the files, and drops the claim when it is done. */
         @Tag("owned")
@@ -46,10 +43,5 @@ public record Claim(
     /** Whether a vacuum may have files left to delete. */
     public boolean isUnfinished() {
         return status == Status.OWNED || status == Status.SHARED;
-    }
-
-    /** Whether it is a tombstone, and the week after its own has ended. */
-    public boolean isOld(long nowMillis) {
-        return madeMillis != null && nowMillis / WEEK_MILLIS - madeMillis / WEEK_MILLIS > 1;
     }
 }

@@ -254,6 +254,11 @@ public sealed interface Entry {
             @Tag("c") List<Claim> claims,
             @Tag("v") long oldestVersion) implements Entry {}
 
+    /** Vacuum gave up these tombstones. {@code paths} covers all of theirs. */
+    @Tag("forget")
+    record TombstonesForgotten(
+            @Tag("x") List<RunId> tombstones, @Tag("p") ForgottenPaths paths) implements Entry {}
+
     /** Cleanup and vacuum leave {@code version} and all later ones alone, until this is {@link Unpinned}. */
     @Tag("pin")
     record Pinned(@Tag("i") String id, @Tag("v") long version) implements Entry {}

@@ -5,6 +5,7 @@ import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunRef;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -19,8 +20,11 @@ public record Features(
     /** For readers: runs have key indexes, by which plans leave files out. */
     private static final String KEYS = "keys";
 
+    /** For writers: an add among the {@link ForgottenPaths} needs its file. */
+    private static final String FORGOTTEN_PATHS = "forgotten-paths";
+
     /** Those that this release knows. */
-    private static final Set<String> KNOWN = Set.of(KEYS);
+    private static final Set<String> KNOWN = Set.of(KEYS, FORGOTTEN_PATHS);
 
     public static final Features NONE = new Features(List.of(), List.of());
 
@@ -30,13 +34,20 @@ public record Features(
 
     /** The entries, after one that names a feature if they are the first to use it. */
     public List<Entry> announcedFor(List<Entry> entries) {
-        if (readers.contains(KEYS) || entries.stream().noneMatch(Features::hasKeys)) {
+        List<String> forReaders = with(readers, KEYS, entries, Features::hasKeys);
+        List<String> forWriters = with(writers, FORGOTTEN_PATHS, entries, Entry.TombstonesForgotten.class::isInstance);
+        if (forReaders.equals(readers) && forWriters.equals(writers)) {
             return entries;
         }
-        Features more =
-                new Features(Stream.concat(readers.stream(), Stream.of(KEYS)).toList(), writers);
-        return Stream.concat(Stream.of(new Entry.FeaturesRequired(more)), entries.stream())
+        return Stream.concat(
+                        Stream.of(new Entry.FeaturesRequired(new Features(forReaders, forWriters))), entries.stream())
                 .toList();
+    }
+
+    private static List<String> with(List<String> named, String feature, List<Entry> entries, Predicate<Entry> uses) {
+        return named.contains(feature) || entries.stream().noneMatch(uses)
+                ? named
+                : Stream.concat(named.stream(), Stream.of(feature)).toList();
     }
 
     private static boolean hasKeys(Entry entry) {

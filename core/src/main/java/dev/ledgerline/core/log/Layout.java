@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a version's files and records lie. Checkpoints and compaction change the layout but never its meaning.
  *
  * @param receipts of the writes whose keys are not yet in {@code keys}, oldest first
  * @param forgottenSlot every key that was used in a later slot is still here
+ * @param forgottenPaths null while the tombstones among {@code claims} name every file that vacuum has deleted
  */
 public record Layout(
         @Tag("f") Snapshot files,
@@ -22,12 +24,13 @@ public record Layout(
         @Tag("k") List<DatedRun> keys,
         @Tag("c") List<Claim> claims,
         @Tag("e") List<Receipt> receipts,
-        @Tag("x") long forgottenSlot) {
+        @Tag("x") long forgottenSlot,
+        @Tag("p") @Nullable ForgottenPaths forgottenPaths) {
     private static final long RECEIPT_BYTES = 128;
     /** About what an inline run costs beyond its bytes, once it has been read. */
     private static final long OPENED_RUN_BYTES = 4096;
 
-    public static final Layout EMPTY = new Layout(Snapshot.EMPTY, List.of(), List.of(), List.of(), List.of(), 0);
+    public static final Layout EMPTY = new Layout(Snapshot.EMPTY, List.of(), List.of(), List.of(), List.of(), 0, null);
 
     public Layout {
         receipts = Receipts.of(receipts);
@@ -42,21 +45,21 @@ public record Layout(
 
     public Layout withShelf(RecordKind shelf, List<DatedRun> runs) {
         return switch (shelf) {
-            case REMOVALS -> new Layout(files, runs, keys, claims, receipts, forgottenSlot);
-            case KEYS -> new Layout(files, removals, runs, claims, receipts, forgottenSlot);
+            case REMOVALS -> new Layout(files, runs, keys, claims, receipts, forgottenSlot, forgottenPaths);
+            case KEYS -> new Layout(files, removals, runs, claims, receipts, forgottenSlot, forgottenPaths);
         };
     }
 
     public Layout withFiles(Snapshot snapshot) {
-        return new Layout(snapshot, removals, keys, claims, receipts, forgottenSlot);
+        return new Layout(snapshot, removals, keys, claims, receipts, forgottenSlot, forgottenPaths);
     }
 
     public Layout withClaims(List<Claim> next) {
-        return new Layout(files, removals, keys, next, receipts, forgottenSlot);
+        return new Layout(files, removals, keys, next, receipts, forgottenSlot, forgottenPaths);
     }
 
     public Layout withReceipts(List<Receipt> unsaved) {
-        return new Layout(files, removals, keys, claims, unsaved, forgottenSlot);
+        return new Layout(files, removals, keys, claims, unsaved, forgottenSlot, forgottenPaths);
     }
 
     /** Without those runs of keys. */
@@ -67,7 +70,15 @@ public record Layout(
                 .reduce(forgottenSlot, Math::max);
         List<DatedRun> kept =
                 keys.stream().filter(run -> !runs.contains(run.id())).toList();
-        return new Layout(files, removals, kept, claims, receipts, newest);
+        return new Layout(files, removals, kept, claims, receipts, newest, forgottenPaths);
+    }
+
+    /** With {@code paths} in the place of those tombstones. */
+    public Layout withoutTombstones(List<RunId> tombstones, ForgottenPaths paths) {
+        List<Claim> kept = claims.stream()
+                .filter(claim -> !tombstones.contains(claim.ref().id()))
+                .toList();
+        return new Layout(files, removals, keys, kept, receipts, forgottenSlot, paths.and(forgottenPaths));
     }
 
     public Stream<RunRef> runs() {

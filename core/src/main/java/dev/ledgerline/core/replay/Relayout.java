@@ -88,7 +88,8 @@ public final class Relayout {
                 layout.receipts().stream()
                         .filter(receipt -> !receiptsBefore.contains(use.apply(receipt)))
                         .toList(),
-                0);
+                0,
+                null);
         return foldingTail(storage, since, state.definition(), bornSlot);
     }
 

@@ -164,6 +164,8 @@ public final class Transitions {
             return state.withUpkeep(upkeep.withPins(upkeep.pins().stream()
                     .filter(pin -> !pin.id().equals(released.id()))
                     .toList()));
+        } else if (entry instanceof Entry.TombstonesForgotten forgotten) {
+            return state.withLayout(state.layout().withoutTombstones(forgotten.tombstones(), forgotten.paths()));
         } else if (entry instanceof Entry.Recovered recovered) {
             return recover(state, recovered);
         }
@@ -236,7 +238,8 @@ public final class Transitions {
                 layout.keys(),
                 layout.claims(),
                 Receipts.of(layout.receipts()).plus(receipt),
-                layout.forgottenSlot());
+                layout.forgottenSlot(),
+                layout.forgottenPaths());
     }
 
     private boolean canUse(List<Rows> positions, Snapshot files) {

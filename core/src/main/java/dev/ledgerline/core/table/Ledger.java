@@ -63,7 +63,6 @@ public final class Ledger implements AutoCloseable {
     private final Store root;
     private final Resources resources;
     private final Planner planner;
-    private final Peers peers;
     private final Members members;
     private final Catalog catalog;
     private final OpenTables tables;
@@ -80,7 +79,6 @@ public final class Ledger implements AutoCloseable {
         this.root = root;
         this.resources = resources;
         this.planner = new Planner(resources);
-        this.peers = peers;
         this.members = new Members(root, resources.platform(), peers::self, peers::greet);
         this.catalog = new Catalog(root, resources);
         this.tables = new OpenTables(

@@ -215,7 +215,7 @@ public final class Merges {
         return commit(id, null);
     }
 
-    /** The same, stating {@link CommitOptions#storedAfter} for the files of all results */
+    /** The same, stating {@link CommitOptions#storedAfter} for the files of all results. */
     public long commit(String id, @Nullable Position storedAfter) {
         table.current();
         return router.begin(new Request.CommitMerge(parse(id), storedAfter), AgeCheck.NONE, table.pin())

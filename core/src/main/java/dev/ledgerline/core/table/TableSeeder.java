@@ -2,12 +2,15 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.indexing.IndexedColumn;
 import dev.ledgerline.core.log.AdoptedColumn;
+import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.SteadyClock;
 import dev.ledgerline.core.sequence.TableLog;
@@ -86,6 +89,11 @@ public final class TableSeeder {
                 .map(column -> new AdoptedColumn(column.id(), clock.nowMillis))
                 .toList();
         table.log().sequencer().submit(draft -> List.of(new Entry.ColumnsAdopted(adopted)));
+    }
+
+    /** Logs that a vacuum deleted the files of these paths at that time. */
+    public static void addTombstone(Table table, RunRef paths, Instant time) {
+        table.router().send(new Request.AddTombstone(List.of(), Claim.tombstone(paths, time.toEpochMilli())));
     }
 
     /** Writes a checkpoint, as a running coordinator would have left it, and hands the table over. */

@@ -70,8 +70,12 @@ public final class Vacuum {
 
     /** Tells {@code deleted} of each path once its file is gone, or in a dry run, of each that would go. */
     public VacuumReport run(boolean dryRun, Consumer<String> deleted) {
+        return run(dryRun, deleted, TombstoneLimit.USUAL);
+    }
+
+    public VacuumReport run(boolean dryRun, Consumer<String> deleted, TombstoneLimit limit) {
         table.current().features().requireWritable();
-        return new Pass(dryRun, deleted).run();
+        return new Pass(dryRun, deleted, limit).run();
     }
 
     /**
@@ -94,6 +98,7 @@ public final class Vacuum {
     private final class Pass {
         private final boolean dryRun;
         private final Consumer<String> deleted;
+        private final TombstoneLimit limit;
         private final Set<RunId> done = new HashSet<>();
         private long startMillis = table.clock().earliestMillis();
         private boolean isShortOfRoom;
@@ -104,9 +109,10 @@ public final class Vacuum {
 
         private final AtomicLong refusedBatches = new AtomicLong();
 
-        Pass(boolean dryRun, Consumer<String> deleted) {
+        Pass(boolean dryRun, Consumer<String> deleted, TombstoneLimit limit) {
             this.dryRun = dryRun;
             this.deleted = deleted;
+            this.limit = limit;
         }
 
         VacuumReport run() {
@@ -157,7 +163,9 @@ public final class Vacuum {
                 requireNoRefusalSince(refusedBefore);
             });
             if (!dryRun) {
-                new Tombstones(table, router).dropOld(new ClaimCopies(storage).keep(table.current()));
+                Tombstones tombstones = new Tombstones(table, router);
+                tombstones.forgetBeyond(limit);
+                tombstones.forget(new ClaimCopies(storage).keep(table.current()));
             }
             requireNoRefusalSince(0);
             return new VacuumReport(files, dryRun);

@@ -17,7 +17,9 @@ import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.TableFixture;
+import dev.ledgerline.core.vacuum.TombstoneLimit;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -55,6 +57,9 @@ final class Client {
                     .withReadVersion(recentVersion(3))
                     .withWhere(write.where())
                     .withSerializable(world.chance(30));
+        }
+        if (write.name.hashCode() % 3 == 0) {
+            write.options = write.options.withStoredAfter(truth.newestPosition);
         }
         storeFiles(write);
         boolean stored = world.chance(20);
@@ -136,7 +141,9 @@ final class Client {
             case 5 -> alter();
             default -> {
                 boolean dryRun = world.chance(15);
-                ask(table -> table.vacuum().run(dryRun, path -> {}));
+                TombstoneLimit limit =
+                        truth.model.version() % 2 == 0 ? new TombstoneLimit(0, Duration.ZERO) : TombstoneLimit.USUAL;
+                ask(table -> table.vacuum().run(dryRun, path -> {}, limit));
             }
         }
     }

@@ -15,18 +15,15 @@ import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.io.ByteArrayInputStream;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,10 +166,7 @@ class TombstonesTest {
         assertThat(cluster.objects("log/")).doesNotContain(firstSlot);
         assertCannotAdd("dead-1");
 
-        cluster.clock.advance(Duration.ofDays(14));
-        vacuum();
         assertThat(tombstones()).hasSize(1).doesNotContain(lost);
-        node.send(Edit.add("never-stored", 1), CommitOptions.NONE);
         assertCannotAdd("later-1");
     }
 
@@ -225,33 +219,6 @@ class TombstonesTest {
 
         assertThat(cluster.objects(object)).hasSize(2);
         assertThat(steps).noneMatch(step -> step.name().contains(object));
-    }
-
-    @Test
-    void oldTombstonesThatOutgrowTheCacheAreSearchedOnlyForAddsWithoutAFile() {
-        Random random = new Random(1);
-        String deleted = "";
-        while (tombstones().stream().mapToLong(RunRef::bytes).sum()
-                <= node.resources.resources().cache().capacityBytes()) {
-            Set<String> paths =
-                    Stream.generate(() -> randomPath(random)).limit(8000).collect(Collectors.toSet());
-            addRemoveAndVacuum(paths);
-            deleted = paths.iterator().next();
-        }
-        cluster.clock.advance(Duration.ofDays(14));
-        node = cluster.start();
-        List<StoreStep> steps = node.store.recordSteps();
-
-        node.commit(Edit.add("new", 1));
-        assertThat(steps).noneMatch(step -> step.name().contains("deadf11e"));
-        node.send(Edit.add("lies-elsewhere", 1), CommitOptions.NONE);
-        assertCannotAdd(deleted);
-    }
-
-    private static String randomPath(Random random) {
-        return IntStream.range(0, 4)
-                .mapToObj(step -> new BigInteger(1200, random).toString(36))
-                .collect(Collectors.joining("/"));
     }
 
     @Test
